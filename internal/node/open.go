@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
@@ -88,7 +89,7 @@ func (n *node) openBook() error {
 		return err
 	}
 	n.onClose("book's cache", machine.Close)
-	if n.bookCuts, err = provider.OpenCuts(n.options.Dir); err != nil {
+	if n.bookCuts, err = access.OpenCuts(n.options.Dir); err != nil {
 		return err
 	}
 	n.bookLog, err = n.openLog("book", replica.Config{
@@ -117,7 +118,7 @@ func (n *node) openIndex() (err error) {
 	n.steps = provider.NoteSteps(n.index, n.config.Provider)
 	n.past = history.New(history.Config{
 		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),
-		Retention: func() time.Duration { return n.provider.Retention() }, Logger: n.log,
+		Retention: func() time.Duration { return n.provider.Access.Retention() }, Logger: n.log,
 	})
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),

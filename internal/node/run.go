@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/rawtcp"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
@@ -85,7 +86,7 @@ type node struct {
 	diskFailed     bool          // the life before this one ended for its disk
 	bookGeneration uint64        // of the book that is open
 	bookFounding   *charter.Book // likewise; nil for a first book
-	bookCuts       *provider.Cuts
+	bookCuts       *access.Cuts
 	freshCharter   atomic.Pointer[charter.Charter]
 
 	mesh              *mesh.Mesh

@@ -15,7 +15,7 @@ type checkedBook struct {
 
 func (b checkedBook) Status() replica.Status {
 	status := b.Replica.Status()
-	if why := b.provider.Unsettled(); why != nil && status.Ready {
+	if why := b.provider.Access.Unsettled(); why != nil && status.Ready {
 		status.Ready, status.Waiting = false, "its settings: "+why.Message
 		if why.Field != "" {
 			status.Alarms = append(status.Alarms, replica.Alarm{Kind: "settings", Message: why.Message})

@@ -11,15 +11,16 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
 )
 
 // withFolder restarts a node with a folder of its own, and returns the cuts that it keeps there.
-func (w world) withFolder(n *node) *provider.Cuts { return w.inFolder(n, w.TempDir()) }
+func (w world) withFolder(n *node) *access.Cuts { return w.inFolder(n, w.TempDir()) }
 
-func (w world) inFolder(n *node, folder string) *provider.Cuts {
-	cuts, err := provider.OpenCuts(folder)
+func (w world) inFolder(n *node, folder string) *access.Cuts {
+	cuts, err := access.OpenCuts(folder)
 	require.NoError(w, err)
 	n.Reconfigure(w, func(c *provider.Config) { c.Folder, c.Cuts = folder, cuts })
 	return cuts
@@ -38,7 +39,7 @@ func (l *loop) Listen(onMessage func(string, string, []byte), _ func(string), _ 
 }
 
 // post sends one of the book's messages from one node to another.
-func (w world) post(from, to *provider.Cuts) {
+func (w world) post(from, to *access.Cuts) {
 	wire, got := new(loop), ""
 	to.Tell(wire, slog.Default()).Listen(func(_, _ string, message []byte) { got = string(message) }, nil, nil)
 	from.Tell(wire, slog.Default()).Post("", []byte("a\x00message"))
@@ -50,7 +51,7 @@ func TestASiblingThatHasHeardFromACutBookRefusesItsCredentials(t *testing.T) {
 		inPool(t, options{Nodes: 3}, func(w world) {
 			cut, second, third, folder := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("alpha-3"), w.TempDir()
 			cuts, passed, heard := w.withFolder(cut), w.withFolder(second), w.inFolder(third, folder)
-			c, err := cut.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+			c, err := cut.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 			require.NoError(w, err)
 			require.NoError(w, errorOf(third.Authenticate(w.ctx(), c.Token)))
 			cut.Kill() // It does nothing about the cut, and nor does the node that passes it on.
@@ -84,9 +85,9 @@ func TestACutBooksCredentialsAreRefusedUntilTheyAreConfirmed(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, sibling := w.Node("alpha-1"), w.Node("alpha-2")
 		cuts := w.withFolder(a)
-		var issued []*provider.Credential
+		var issued []*access.Credential
 		for range 300 { // They take two transactions.
-			c, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+			c, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 			require.NoError(w, err)
 			issued = append(issued, c)
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -53,7 +54,7 @@ func (p *Provider) countOffNominal(ctx context.Context, subject string, id index
 	if beyondPlan <= sparedM2Hours && e != nil && e.InAir(p.now()) {
 		return func() {}, nil
 	}
-	operator, err := p.localOperator(subjectPrefix + subject)
+	operator, err := p.Access.LocalOperator(access.SubjectPrefix + subject)
 	if err != nil {
 		return nil, err
 	}

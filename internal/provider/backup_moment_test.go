@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
@@ -50,7 +51,7 @@ func (w world) worksAfterTwoRevocationsAndARestore(backUp func(n *node, revocati
 	a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
 	var ids []string
 	for range 2 {
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		ids = append(ids, issued.ID)
 	}

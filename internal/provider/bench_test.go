@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -22,7 +23,7 @@ import (
 func BenchmarkChange(b *testing.B) {
 	b.Run("unlimited", func(b *testing.B) { benchmarkChange(b, operator) })
 	b.Run("limited", func(b *testing.B) {
-		benchmarkChange(b, provider.Caller{Operator: "acme", Limits: provider.DefaultLimits})
+		benchmarkChange(b, provider.Caller{Operator: "acme", Limits: access.DefaultLimits})
 	})
 }
 
@@ -56,7 +57,7 @@ func benchmarkChange(b *testing.B, caller provider.Caller) {
 // BenchmarkCredential is what a query spends on its credential, without the log's barrier.
 func BenchmarkCredential(b *testing.B) {
 	n := providertest.New(b, providertest.Options{}).Node("alpha-1")
-	issued, err := n.Issue(attempts.AsDuty(b.Context()), admin, provider.Credential{Operator: "acme"})
+	issued, err := n.Issue(attempts.AsDuty(b.Context()), admin, access.Credential{Operator: "acme"})
 	require.NoError(b, err)
 	issuer, err := mockoidc.Run()
 	require.NoError(b, err)

@@ -59,13 +59,6 @@ func (w *inCustody) tell(id index.ID, changed bool) {
 	}
 }
 
-func (c Caller) mustHaveCustody() error {
-	if !c.Provider && !c.Custody {
-		return forbidden("this needs a credential for custody, or the provider's own")
-	}
-	return nil
-}
-
 // InCustody returns the flights in custody as this node last knew them, in no order.
 func (p *Provider) InCustody() []*index.Entry {
 	p.inCustody.mu.Lock()
@@ -75,7 +68,7 @@ func (p *Provider) InCustody() []*index.Entry {
 
 // freshCustody returns once InCustody shows all that was acknowledged before.
 func (p *Provider) freshCustody(ctx context.Context, c Caller) error {
-	if err := c.mustHaveCustody(); err != nil {
+	if err := c.MustHaveCustody(); err != nil {
 		return err
 	}
 	if err := p.Fresh(ctx); err != nil {
@@ -101,7 +94,7 @@ func (p *Provider) Custody(ctx context.Context, c Caller, after index.ID) ([]*in
 
 // DeclareInCustody is Declare for a flight's custodian. It can raise an alarm, but only the operator can lift one.
 func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, state index.State, volumes *geo.Plan) (*index.Entry, error) {
-	if err := c.mustHaveCustody(); err != nil {
+	if err := c.MustHaveCustody(); err != nil {
 		return nil, err
 	}
 	if state != index.Nonconforming && state != index.Contingent {

@@ -53,7 +53,7 @@ func (p *Provider) putDeclared(ctx context.Context, note declaredNote, e *index.
 	value, _ := json.Marshal(note) // It cannot fail.
 	return p.book.Do(ctx, book.Txn{
 		Urgent: true, Conditions: []book.Condition{book.Unchanged(records.NoteKey(name), note.stored)},
-		Puts: records.Note(name, value, max(p.index.Present(), e.Expires)+undoneNewsFor-p.retentionUS()),
+		Puts: records.Note(name, value, max(p.index.Present(), e.Expires)+undoneNewsFor-p.Access.RetentionUS()),
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -29,7 +30,7 @@ func (w world) fileUntilRefused(n *node, c provider.Caller, limit string, reques
 }
 
 func TestOneOperatorCannotUseUpItsProvidersRoomForPlans(t *testing.T) {
-	smaller := func(c *charter.Charter) { c.Quotas.StoredMiB /= int64(provider.DefaultLimits.StoredMiB) } // So that 1 MiB stands for the default.
+	smaller := func(c *charter.Charter) { c.Quotas.StoredMiB /= int64(access.DefaultLimits.StoredMiB) } // So that 1 MiB stands for the default.
 	inPool(t, options{Charter: smaller}, func(w world) {
 		n, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme", Limits: client.Limits{StoredMiB: 1}}
 		long := func(lng float64) *provider.Request {
@@ -87,7 +88,7 @@ func TestALowerLimitOnFilingsLeavesADroneInTheAirItsRoom(t *testing.T) {
 
 func TestAnOperatorWithMoreFlightsGetsMoreRoomForThem(t *testing.T) {
 	inPool(t, options{}, func(w world) {
-		usual := provider.DefaultLimits
+		usual := access.DefaultLimits
 		large, err := w.Node("alpha-1").SetOperator(w.ctx(), admin, "acme", client.OperatorSettings{Limits: client.Limits{Flights: 3 * usual.Flights}})
 		require.NoError(t, err)
 		require.Equal(t, []int{3 * usual.StoredMiB, 3 * usual.FiledMiBPerDay}, []int{large.Limits.StoredMiB, large.Limits.FiledMiBPerDay})

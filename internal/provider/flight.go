@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -216,7 +217,7 @@ func (p *Provider) ReservationOf(ctx context.Context, c Caller, flight string) (
 // this provider, so that the index lets no rival take it. A flight that an earlier release
 // filed has no brand, and keeps its id for as long as it has a record.
 func (p *Provider) flightID(ctx context.Context, c Caller, flight string) (index.ID, error) {
-	if err := CheckName("id", flight); err != nil {
+	if err := access.CheckName("id", flight); err != nil {
 		return index.ID{}, err
 	}
 	plain := p.secret.FlightID(c.Operator, flight)

@@ -32,7 +32,7 @@ func (p *Provider) Terms(ctx context.Context) ([]Terms, error) {
 // PutTerms replaces the terms of this provider's region. Reservations already
 // granted stay in force.
 func (p *Provider) PutTerms(ctx context.Context, c Caller, closures []index.Closure) error {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.MustBeProvider(); err != nil {
 		return err
 	}
 	if len(closures) > index.MaxClosures {
@@ -78,7 +78,7 @@ func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update,
 }
 
 func (p *Provider) changeCharter(ctx context.Context, c Caller, change charter.Change, judgedOn uint64) (*charter.Charter, error) {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	if err := p.ChangeCharter(ctx, change, judgedOn); err != nil {

@@ -8,12 +8,13 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const (
 	// horizonKey holds the horizon. A restore leaves it alone.
-	horizonKey = settingsPrefix + "t"
+	horizonKey = access.SettingsPrefix + "t"
 	// Each horizonInterval it moves on by up to twice that. Records expire up to horizonSlack beyond it.
 	horizonInterval, horizonSlack = time.Minute, time.Hour
 )
@@ -38,7 +39,7 @@ func (p *Provider) expirer() dutyStep {
 			}
 			moved = time.Now()
 		}
-		txn, err := p.records.Expire(min(now, horizon+horizonSlack.Microseconds())-p.retentionUS(), p.isLive)
+		txn, err := p.records.Expire(min(now, horizon+horizonSlack.Microseconds())-p.Access.RetentionUS(), p.isLive)
 		if err != nil || len(txn.Deletes) == 0 {
 			return false, err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 )
 
 // rivalIsRefused asks for a place, from now for a minute.
@@ -27,7 +28,7 @@ func TestKnownIssueASuspendedOperatorsFalseReportClosesSky(t *testing.T) {
 	closed := false
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		acme := func() provider.Caller {
 			c, err := a.Authenticate(w.ctx(), issued.Token)

@@ -18,14 +18,9 @@ type Owned struct {
 	*Flight
 }
 
-// As returns the caller with which a provider reads one of its operators' flights.
-func (c Caller) As(operator string) (Caller, error) {
-	return Caller{Operator: operator}, cmp.Or(c.mustBeProvider(), checkOperator(operator))
-}
-
 // Whose finds the flight, live or closed, behind one of the provider's reservations.
 func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, error) {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	lineage := p.Lineage()

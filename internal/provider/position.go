@@ -118,7 +118,7 @@ func (p *Provider) Position(ctx context.Context, c Caller, flight string) (Posit
 
 // ReservationPosition is Position for a flight in custody. The provider itself may also ask of one that it owns.
 func (p *Provider) ReservationPosition(ctx context.Context, c Caller, id index.ID) (Position, error) {
-	if err := c.mustHaveCustody(); err != nil {
+	if err := c.MustHaveCustody(); err != nil {
 		return Position{}, err
 	}
 	e, err := p.Reservation(ctx, id)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/issuers"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -50,15 +50,15 @@ type Config struct {
 	ID, Node string
 	// Key is the node's key in the charter. It signs the passes of flights that an earlier release activated.
 	Key ed25519.PrivateKey
-	// Secret and Credentials are checked against the book. A credential may be given as hashToken gives it.
+	// Secret and Credentials are checked against the book. A credential may be given as its hash.
 	Secret      []byte
 	Credentials client.PoolCredentials
 	// Rotated, if set, is told the hash that has replaced one of Credentials.
 	Rotated func(role, hash string)
-	// Folder, if set, is where the node keeps what must outlast its book: see aside.go.
+	// Folder, if set, is where the node keeps what must outlast its book: see package access.
 	Folder string
 	// Cuts, if set, are that folder's, and the book's log uses them.
-	Cuts *Cuts
+	Cuts *access.Cuts
 	// ReplacesABook says that the provider has lost an earlier book, so that an empty one must wait for a restore.
 	ReplacesABook bool
 	// Log feeds Index.
@@ -74,45 +74,41 @@ type Config struct {
 	Retention time.Duration
 }
 
+// Caller is whoever showed a valid credential.
+type Caller = access.Caller
+
 // Provider is safe for concurrent use.
 type Provider struct {
 	// Pair has the barriers, and writes the book. The provider's parts share it.
 	*logs.Pair
+	// Access says who may call, and with what rights.
+	Access *access.Gate
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
-	id        string
-	brand     index.Brand
-	key       ed25519.PrivateKey
-	secret    *secret.Secret
-	node      string
-	own       settings // as this node was given them
-	index     *index.Index
-	log       Log
-	book      *book.Book
-	records   records.Store
-	steps     *Steps
-	network   Network
-	clock     func() time.Time
-	logger    *slog.Logger
-	retention time.Duration
+	id      string
+	brand   index.Brand
+	key     ed25519.PrivateKey
+	secret  *secret.Secret
+	node    string
+	index   *index.Index
+	log     Log
+	book    *book.Book
+	records records.Store
+	steps   *Steps
+	network Network
+	clock   func() time.Time
+	logger  *slog.Logger
 
-	replacesABook bool
-
-	seated       atomic.Bool // this node held the provider's seat at the last reading
-	proposer     *attempts.Proposer
-	positions    positions
-	news         newsroom
-	inCustody    inCustody
-	loginKeys    *issuers.Keys
-	tracker      *tracker
-	usage        usage
-	reviewer     reviewer
-	aside        aside
-	newRaw       newRaw
-	callers      atomic.Pointer[callers]
-	wrongSetting atomic.Pointer[Error]
-	stated       atomic.Bool // the book has the settings that this node was started with
+	seated    atomic.Bool // this node held the provider's seat at the last reading
+	proposer  *attempts.Proposer
+	positions positions
+	news      newsroom
+	inCustody inCustody
+	tracker   *tracker
+	usage     usage
+	reviewer  reviewer
+	newRaw    newRaw
 
 	stop   func()
 	duties attempts.Duties
@@ -126,41 +122,40 @@ func New(config Config) (*Provider, error) {
 	p := &Provider{
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: secret.New(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
-		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
-		replacesABook: config.ReplacesABook,
-	}
-	if err := p.aside.open(config.Folder, config.Cuts); err != nil {
-		return nil, err
-	}
-	p.own = ownSettings(config, p.secret)
-	if p.retention <= 0 {
-		p.retention = defaultRetention
+		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger,
 	}
 	p.news.standing, p.news.watchers = map[index.ID]operatorNews{}, map[string]map[*Watcher]struct{}{}
 	p.positions.reports = map[index.ID]Position{}
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
-	p.loginKeys = issuers.NewKeys(p.logger)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
 	p.Pair = logs.New(p.proposer, p.book, p.secret)
+	if config.Retention <= 0 {
+		config.Retention = defaultRetention
+	}
+	var err error
+	p.Access, err = access.New(access.Config{
+		Node: p.node, Secret: p.secret, Credentials: config.Credentials, Rotated: config.Rotated,
+		Folder: config.Folder, Cuts: config.Cuts, ReplacesABook: config.ReplacesABook, Retention: config.Retention,
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Seals: sealer{p}, Logger: p.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
 	var stopBackups func()
-	p.Backups, stopBackups = backup.New(p.id, restorer{p}, p.index, p.book)
+	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer()}, p.index, p.book)
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(attempts.AsDuty(context.Background()))
-	unwatch, stopCounting := p.watchCallers(), p.countUsage(ctx)
-	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)
-	p.followSettings(ctx, config.Rotated)
-	stopKeeping, unfollowRaw := p.keepAside(ctx), p.followRaw(ctx)
+	stopAccess, stopCounting := p.Access.Start(ctx, &p.duties, p.Backups, holdings{p}), p.countUsage(ctx)
+	stopReview, unfollowRaw := p.startReview(ctx), p.followRaw(ctx)
 	p.stop = func() {
 		stopBackups()
-		stopKeeping()
+		stopAccess()
 		unfollowRaw()
 		unobserve()
-		unwatch()
 		stopCounting()
-		stopLogging()
 		stopReview()
 		cancel()
 	}
@@ -183,17 +178,12 @@ func (p *Provider) ID() string { return p.id }
 // Proposer returns what sees this node's writes through the pool's log. It runs until Close.
 func (p *Provider) Proposer() *attempts.Proposer { return p.proposer }
 
-// Retention is how long the provider keeps its records.
-func (p *Provider) Retention() time.Duration {
-	return time.Duration(p.retentionUS()) * time.Microsecond
-}
-
 // Ready reports why this node would refuse a write now, if it would.
 func (p *Provider) Ready() error {
 	if err := p.Writable(); err != nil {
 		return err
 	}
-	if why := p.Unsettled(); why != nil {
+	if why := p.Access.Unsettled(); why != nil {
 		return why
 	}
 	return nil

@@ -34,7 +34,7 @@ func (p *Provider) Commit(ctx context.Context, c Caller, id index.ID, r *Request
 }
 
 func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, error) {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	if err := r.check(c); err != nil {
@@ -88,7 +88,7 @@ func (p *Provider) outdateRemoval(ctx context.Context, v *index.Verdict) {
 
 // Remove cancels a raw reservation, and returns its last version.
 func (p *Provider) Remove(ctx context.Context, c Caller, id index.ID, token string) (*index.Entry, error) {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	return p.removeRaw(ctx, id, token, "")

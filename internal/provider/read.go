@@ -5,15 +5,15 @@ package provider
 import (
 	"context"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// A page ends early once it is this large, or has passed over this many ids.
+// A page ends early once it has passed over this many ids.
 const (
-	pageBytes = 4 << 20
-	pageRows  = 20_000
+	pageRows = 20_000
 )
 
 // detailsTries is how often a read looks for details whose write may still be on its way.
@@ -148,29 +148,29 @@ type Listing struct {
 	Page string
 	// Live leaves out flights that have ended or been cancelled.
 	Live bool
-	// Limit is at most PageSize, which is also the default.
+	// Limit is at most records.PageSize, which is also the default.
 	Limit int
 }
 
 // Flights returns a page of the caller's flights in order of id, with their
 // details. next is "" after the last page; a page before it may be short or empty.
 func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []*Flight, next string, err error) {
-	if l.Page != "" && CheckName("page", l.Page) != nil {
+	if l.Page != "" && access.CheckName("page", l.Page) != nil {
 		return nil, "", invalid("page", "is not the next of an earlier page")
 	}
-	if l.Limit <= 0 || l.Limit > PageSize {
-		l.Limit = PageSize
+	if l.Limit <= 0 || l.Limit > records.PageSize {
+		l.Limit = records.PageSize
 	}
 	lineage := p.Lineage()
 	if err := p.FreshLogs(ctx); err != nil {
 		return nil, "", err
 	}
-	if isSubject(c.Operator) {
+	if access.IsSubject(c.Operator) {
 		return p.intentsOf(ctx, lineage, c.Operator, l)
 	}
 	last, rows, size := "", 0, 0
 	scanErr := p.records.Flights(c.Operator, l.Page, func(flight string, closed bool) bool {
-		if len(flights) == l.Limit || size >= pageBytes || rows == pageRows {
+		if len(flights) == l.Limit || size >= records.PageBytes || rows == pageRows {
 			next = last
 			return false
 		}

@@ -20,7 +20,7 @@ var errFilingOvertaken = failure(http.StatusGatewayTimeout, "outcome_unknown",
 const noteLife = 3600 * second
 
 func (p *Provider) note(name string, value []byte) []book.Put {
-	return records.Note(name, value, p.index.Present()-p.retentionUS()+noteLife)
+	return records.Note(name, value, p.index.Present()-p.Access.RetentionUS()+noteLife)
 }
 
 // nameCall gives a command the name of its request's call, if it takes one. It refuses a command that may

@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -25,8 +26,8 @@ import (
 var ofAcme = provider.Caller{Operator: "acme"}
 
 // leak issues a credential to an operator, and returns it with a flight that it has read.
-func (w world) leak(n *node) (*provider.Credential, *provider.Flight) {
-	issued, err := n.Issue(w.ctx(), admin, provider.Credential{Operator: ofAcme.Operator})
+func (w world) leak(n *node) (*access.Credential, *provider.Flight) {
+	issued, err := n.Issue(w.ctx(), admin, access.Credential{Operator: ofAcme.Operator})
 	require.NoError(w, err)
 	w.file(n, ofAcme, "f", w.request(inBravo))
 	f, err := n.Activate(w.ctx(), ofAcme, "f", "")
@@ -41,7 +42,7 @@ func (w world) endAtRival(f *provider.Flight) error {
 // rotate returns alpha's new credential for a role.
 func (w world) rotate(n *node, role string) string {
 	secret := sha256.Sum256([]byte("secret of alpha"))
-	token, r := provider.NewRotation("test", "alpha", role, secret[:], providertest.Key("alpha"))
+	token, r := access.NewRotation("test", "alpha", role, secret[:], providertest.Key("alpha"))
 	require.NoError(w, n.Rotate(w.ctx(), r, "test"))
 	return token
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -66,22 +67,22 @@ func (w world) listed(n *node) (names []string) {
 func TestARestoredCredentialIsRefusedUntilItIsConfirmed(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		issue := func(name string) *provider.Credential {
-			c, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: name})
+		issue := func(name string) *access.Credential {
+			c, err := a.Issue(w.ctx(), admin, access.Credential{Operator: name})
 			require.NoError(w, err)
 			return c
 		}
-		use := func(c *provider.Credential) error { return errorOf(a.Authenticate(w.ctx(), c.Token)) }
+		use := func(c *access.Credential) error { return errorOf(a.Authenticate(w.ctx(), c.Token)) }
 		before, since, good := issue("before"), issue("since"), issue("good")
 		require.NoError(w, a.Revoke(w.ctx(), admin, before.ID))
 		backup := w.backUp(a)
 		require.NoError(w, a.Revoke(w.ctx(), admin, since.ID))
 		w.loseBook(a, "")
 		w.restore(a, backup)
-		for _, c := range []*provider.Credential{before, since, good} {
+		for _, c := range []*access.Credential{before, since, good} {
 			w.fails(401, use(c))
 		}
-		list, _, err := a.Provider.Credentials(w.ctx(), admin, "")
+		list, _, err := a.Access.Credentials(w.ctx(), admin, "")
 		require.NoError(w, err)
 		require.Equal(w, []any{2, true, true}, []any{len(list), list[0].Unconfirmed, list[1].Unconfirmed})
 
@@ -239,7 +240,7 @@ func TestAFilingThatLeftNoRecordIsUnnamedAtItsOwnNodeToo(t *testing.T) {
 			}
 			return providertest.Deliver
 		})
-		w.refused(504, a, provider.Caller{Operator: "acme", Limits: provider.DefaultLimits}, "f", w.request(inAlpha))
+		w.refused(504, a, provider.Caller{Operator: "acme", Limits: access.DefaultLimits}, "f", w.request(inAlpha))
 		w.wait(10 * time.Second)
 		unnamed, err := a.Unnamed(w.ctx())
 		require.NoError(w, err)

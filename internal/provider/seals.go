@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/secret"
@@ -37,8 +38,6 @@ const (
 	latestOrderPrefix = "v1r"
 	// everyOperator stands for the name of an operator in a restore's order. It sorts before any name.
 	everyOperator = "!"
-	// lostCredential and a credential's id stand for the name of its operator, if the book has lost that credential.
-	lostCredential = "#"
 	// resealWait is how long a revocation waits for the pool.
 	resealWait = 2 * time.Second
 )
@@ -87,8 +86,8 @@ func (p *Provider) seal(command index.Command) {
 // ones. This check follows the reading of the flight, so a revocation that it misses will replace what was read.
 func (p *Provider) GuardPass(ctx context.Context, c Caller, token string, f *Flight, wrote bool) (err error) {
 	withheld := c.ReadOnly
-	if !withheld && f.Pass != "" && !isLogin(token) { // Only its issuer can revoke a login.
-		withheld, err = p.isRevoked(ctx, token)
+	if !withheld && f.Pass != "" {
+		withheld, err = p.Access.IsRevoked(ctx, token)
 	}
 	if withheld {
 		f.Pass, f.EndSecret = "", ""
@@ -99,26 +98,20 @@ func (p *Provider) GuardPass(ctx context.Context, c Caller, token string, f *Fli
 	return err
 }
 
-// isRevoked reports whether a fresh book lacks a credential that was good. One that has only expired is not revoked.
-func (p *Provider) isRevoked(ctx context.Context, token string) (bool, error) {
-	if err := p.FreshBook(ctx); err != nil {
-		return true, err
-	}
-	if _, err := p.localCaller(token); err == nil {
-		return false, nil
-	}
-	id, _, _ := strings.Cut(token, ".")
-	issued, _, err := p.issued(id)
-	return issued == nil, err
-}
+// sealer implements access.Seals.
+type sealer struct{ p *Provider }
 
-// resealSoon does what orderReseal has asked for. If the pool is away or slow, it says that
+func (sealer) Order(operator string) []book.Put { return orderReseal(operator) }
+
+func (s sealer) Pending() ([]string, error) { return s.p.pendingReseals() }
+
+// Finish does what orderReseal has asked for. If the pool is away or slow, it says that
 // this is still to do. The duty and a repeat then go on with it.
-func (p *Provider) resealSoon(ctx context.Context, operators ...string) error {
+func (s sealer) Finish(ctx context.Context, operators ...string) error {
 	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), resealWait)
 	defer cancel()
 	for _, operator := range operators {
-		if p.finishOrder(ctx, operator) != nil {
+		if s.p.finishOrder(ctx, operator) != nil {
 			return passesPending()
 		}
 	}
@@ -137,7 +130,7 @@ func (p *Provider) finishOrder(ctx context.Context, operator string) error {
 			more, err = p.reseal(ctx, operator)
 		}
 	}
-	if err != nil || !strings.HasPrefix(operator, lostCredential) {
+	if err != nil || !strings.HasPrefix(operator, access.LostCredential) {
 		return err
 	}
 	flights, err := p.sealedFlights(ctx)
@@ -222,7 +215,7 @@ func (p *Provider) ownsSecretOf(id index.ID) bool {
 
 // holderOfLost returns the operator that an order for a lost credential is for, if it has any of these flights, and otherwise "".
 func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) string {
-	id, lost := strings.CutPrefix(pending, lostCredential)
+	id, lost := strings.CutPrefix(pending, access.LostCredential)
 	for name := range flights {
 		if lost && name != "" && p.secret.IssuedTo(id, name) {
 			return name

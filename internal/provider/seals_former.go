@@ -10,17 +10,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// revokedSincePrefix and the id of a credential of v0.4.0 or earlier say that a later release revoked it.
-const revokedSincePrefix = "v1n"
-
-// owedSeals returns the operators that may have held a revoked credential, if nothing
-// replaced what it could read: those that have had one revoked, and still have a flight with no seal.
-func (p *Provider) owedSeals(ctx context.Context, id string) (operators []string, _ error) {
-	if _, since, err := p.book.Get(revokedSincePrefix + id); err != nil {
-		return nil, unavailable(theBook, err)
-	} else if since || p.secret.IssuedTo(id, "") {
-		return nil, nil
-	}
+// Missing implements access.Seals.
+func (s sealer) Missing(ctx context.Context, wanted func(operator string) (bool, error)) (operators []string, _ error) {
+	p := s.p
 	if p.PoolReady() != nil || p.Fresh(ctx) != nil {
 		return nil, passesPending()
 	}
@@ -29,9 +21,9 @@ func (p *Provider) owedSeals(ctx context.Context, id string) (operators []string
 		return nil, passesPending()
 	}
 	for operator, ids := range flights {
-		if _, revoked, err := p.book.Get(revokedPrefix + operator); err != nil {
+		if is, err := wanted(operator); err != nil {
 			return nil, unavailable(theBook, err)
-		} else if revoked && slices.ContainsFunc(ids, p.lacksSeal) {
+		} else if is && slices.ContainsFunc(ids, p.lacksSeal) {
 			operators = append(operators, operator)
 		}
 	}

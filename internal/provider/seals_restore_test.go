@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -15,7 +16,7 @@ import (
 func TestARevocationTakesBackThePassOfAFlightWhoseNameIsLost(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		w.file(a, operator, "named", w.request(inCharlie))
 		backup := w.backUp(a)
@@ -43,7 +44,7 @@ func TestARevocationTakesBackThePassOfAFlightWhoseNameIsLost(t *testing.T) {
 func TestARevocationReachesTheHazardOfACancelledFlightWhoseNameIsLost(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		backup := w.backUp(a)
 		w.file(a, acme, "f", w.request(0.01))
@@ -72,7 +73,7 @@ func TestACredentialThatTheBookHasLostCanBeRevoked(t *testing.T) {
 		w.file(a, zenith, "f", w.request(inBravo))
 		require.NoError(w, errorOf(a.Activate(w.ctx(), zenith, "f", "")))
 		backup := w.backUp(a)
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "zenith"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "zenith"})
 		require.NoError(w, err)
 		w.loseBook(a, "")
 		w.restore(a, backup)
@@ -103,7 +104,7 @@ func TestARestoreFromACutOffNodesBackupFinishesAPendingRevocation(t *testing.T) 
 func TestARestoreFinishesARevocationForAFlightThatItsBackupsNodeNeverSawAndThatHasChanged(t *testing.T) {
 	inPool(t, twoNodes, func(w world) {
 		a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		w.file(a, operator, "seen", w.request(inAlpha))
 		w.wait(time.Second)
@@ -131,7 +132,7 @@ func TestARestoreTakesBackTheSecretOfACancelledDrone(t *testing.T) {
 			a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
 			var ids []string
 			for range 2 {
-				issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+				issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 				require.NoError(w, err)
 				ids = append(ids, issued.ID)
 			}
@@ -176,7 +177,7 @@ func TestTwoRevocationsThatCoverOneUnnamedFlightBothFinish(t *testing.T) {
 		a.Restart(t)
 		var ids []string
 		for _, name := range []string{"acme", "zeta"} {
-			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: name})
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: name})
 			require.NoError(w, err)
 			ids = append(ids, issued.ID)
 		}
@@ -194,11 +195,11 @@ func TestTwoRevocationsThatCoverOneUnnamedFlightBothFinish(t *testing.T) {
 func TestTwoRevocationsOfOneOperatorOfWhichOneIsLostBothFinish(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
-		known, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		known, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		w.file(a, acme, "f", w.request(inBravo))
 		backup := w.backUp(a)
-		lost, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		lost, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		w.loseBook(a, "")
 		w.restore(a, backup)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -19,10 +20,10 @@ func TestARevocationSucceedsOnlyOnceARunningPoolHasTheNewSeals(t *testing.T) {
 			holder := operator
 			var revoke func() error
 			if rotates {
-				_, rotation := provider.NewRotation(a.Index.Charter().Pool, "alpha", "operator", []byte("secret"), providertest.Key("alpha"))
+				_, rotation := access.NewRotation(a.Index.Charter().Pool, "alpha", "operator", []byte("secret"), providertest.Key("alpha"))
 				revoke = func() error { return a.Rotate(w.ctx(), rotation, "test") }
 			} else {
-				issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+				issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 				require.NoError(w, err)
 				holder, revoke = provider.Caller{Operator: "acme"}, func() error { return a.Revoke(w.ctx(), admin, issued.ID) }
 			}
@@ -47,7 +48,7 @@ func TestARevocationSucceedsOnlyOnceARunningPoolHasTheNewSeals(t *testing.T) {
 func TestAFlightThatIsFiledDuringARevocationKeepsItsPass(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		w.file(a, acme, "earlier", w.request(inAlpha))
 		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Hold)))
@@ -66,7 +67,7 @@ func TestOneOperatorsUnfinishedRevocationHoldsUpNoOthers(t *testing.T) {
 		stolen := w.file(a, provider.Caller{Operator: "zeta"}, "f", w.request(inBravo))
 		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Hold)))
 		for _, name := range []string{"acme", "zeta"} {
-			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: name})
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: name})
 			require.NoError(w, err)
 			w.fails(504, a.Revoke(w.ctx(), admin, issued.ID))
 		}
@@ -84,9 +85,9 @@ func TestOneOperatorsUnfinishedRevocationHoldsUpNoOthers(t *testing.T) {
 func TestARevocationAtACutOffProviderSaysThatItsPassesStillWork(t *testing.T) {
 	inPool(t, twoNodes, func(w world) {
 		a, b, rival := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("bravo-1")
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
-		reader, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", ReadOnly: true})
+		reader, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme", ReadOnly: true})
 		require.NoError(w, err)
 		stolen := w.file(a, provider.Caller{Operator: "acme"}, "f", w.request(inBravo))
 		a.IndexLog.Cut(true)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -16,12 +17,12 @@ func TestARevocationTakesBackPassesAndEndSecrets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inPool(t, twoNodes, func(w world) {
 				a, custodian, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
-				revoke := func(want provider.Credential) func() error {
+				revoke := func(want access.Credential) func() error {
 					issued, err := a.Issue(w.ctx(), admin, want)
 					require.NoError(w, err)
 					return func() error { return a.Revoke(w.ctx(), admin, issued.ID) }
 				}
-				revokeReader, revokeWriter := revoke(provider.Credential{Operator: "acme", ReadOnly: true}), revoke(provider.Credential{Operator: "acme"})
+				revokeReader, revokeWriter := revoke(access.Credential{Operator: "acme", ReadOnly: true}), revoke(access.Credential{Operator: "acme"})
 				report := func(f *provider.Flight, lng float64) error {
 					return errorOf(custodian.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(lng)))
 				}
@@ -68,7 +69,7 @@ func TestARevocationTakesBackPassesAndEndSecrets(t *testing.T) {
 func TestAChangeThatARevocationOvertakesBringsBackNoOldSecret(t *testing.T) {
 	inPool(t, twoNodes, func(w world) {
 		a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		f := w.file(a, acme, "f", w.request(0.01))
 		b.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate {
@@ -87,7 +88,7 @@ func TestOnlyAnUnrevokedSecretWithdrawsACancelledDronesHazard(t *testing.T) {
 			for _, asked := range []string{"alpha-1", "bravo-1"} {
 				inPool(t, twoNodes, func(w world) {
 					a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
-					issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+					issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 					require.NoError(w, err)
 					w.file(a, acme, "f", w.request(0.01))
 					f, err := a.Activate(w.ctx(), acme, "f", "")

@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 )
 
 func TestSealsThatAForkUndoesAreMadeAgain(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		fly := func(name string, lng float64) *provider.Flight {
 			w.file(a, acme, name, &provider.Request{Plan: w.plan(0, time.Hour, lng)})

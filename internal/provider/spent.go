@@ -47,7 +47,7 @@ func (p *Provider) refuseSpent(id index.ID) error {
 // The steps that the nodes have replayed for such a flight go with its id.
 func (p *Provider) noteSpent(ctx context.Context) error {
 	var txn book.Txn
-	spent, expired := p.index.Spent(p.id), p.index.Now()-p.retentionUS()
+	spent, expired := p.index.Spent(p.id), p.index.Now()-p.Access.RetentionUS()
 	last := map[index.ID]int64{} // An id that was used again stays spent until its later flight would have expired.
 	for _, flight := range spent {
 		last[flight.ID] = max(last[flight.ID], flight.Closed)

@@ -2,27 +2,19 @@ package provider
 
 // This file applies a provider's oversight to the standard's API: its limits, as usage.go does to flights,
 // its suspensions, and its right to find and cancel. The subject of an access token counts as an
-// operator, whose name is subjectPrefix and its own.
+// operator, whose name is access.SubjectPrefix and its own.
 
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
-
-const (
-	subjectPrefix   = "f3548:"
-	maxSubjectBytes = 256
-)
-
-func isSubject(operator string) bool {
-	return strings.HasPrefix(operator, subjectPrefix) && len(operator) <= len(subjectPrefix)+maxSubjectBytes
-}
 
 // Intents is the standard's API, as its provider sees it.
 type Intents interface {
@@ -45,21 +37,9 @@ func (p *Provider) counts(e *index.Entry) bool {
 		e.Drawing != index.ByIndex && p.usage.intents.Load() != nil
 }
 
-// subject returns a subject as a caller, with the settings that were last acknowledged.
-func (p *Provider) subject(ctx context.Context, name string) (Caller, error) {
-	if err := p.freshAccess(ctx); err != nil {
-		return Caller{}, err
-	}
-	if isNew := p.callers.Load().stored == nil; p.Backups.Closed() || isNew && p.replacesABook {
-		return Caller{}, ErrBookClosed
-	}
-	operator, err := p.localOperator(subjectPrefix + name)
-	return Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, err
-}
-
 // AdmitConstraint refuses a suspended subject's constraint.
 func (p *Provider) AdmitConstraint(ctx context.Context, subject string) error {
-	c, err := p.subject(ctx, subject)
+	c, err := p.Access.Subject(ctx, subject)
 	if err != nil {
 		return err
 	}
@@ -68,7 +48,7 @@ func (p *Provider) AdmitConstraint(ctx context.Context, subject string) error {
 
 // CountIntent counts an Accepted or Activated intent against its subject's limits until release is called, or refuses it.
 func (p *Provider) CountIntent(ctx context.Context, subject string, id index.ID, state index.State, priority int, plan *geo.Plan) (release func(), err error) {
-	c, err := p.subject(ctx, subject)
+	c, err := p.Access.Subject(ctx, subject)
 	if err == nil && state == index.Accepted { // Its drone is on the ground, whatever it was before.
 		err = p.refuseSuspended(ctx, c, index.ID{})
 	}
@@ -105,7 +85,7 @@ func (p *Provider) operatorOfIntent(id index.ID) string {
 // nameOfIntent returns the operator of a standard intent, or "".
 func (u *usage) nameOfIntent(id index.ID) string {
 	if subject := (*u.intents.Load()).SubjectOf(id); subject != "" {
-		return subjectPrefix + subject
+		return access.SubjectPrefix + subject
 	}
 	return ""
 }
@@ -139,7 +119,7 @@ func (p *Provider) intentsOf(ctx context.Context, lineage Lineage, operator stri
 		if e.ID.String() <= l.Page || p.usage.nameOfIntent(e.ID) != operator {
 			continue
 		}
-		if len(flights) == l.Limit || size >= pageBytes {
+		if len(flights) == l.Limit || size >= records.PageBytes {
 			return flights, flights[len(flights)-1].ID, nil
 		}
 		owned, err := p.intentAsFlight(ctx, lineage, e.ID)

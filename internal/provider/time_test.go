@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -76,7 +77,7 @@ func TestACredentialThatExpiredDuringAnOutageNeverWorksAfterIt(t *testing.T) {
 	for _, offset := range []time.Duration{0, -26 * time.Second, -time.Hour} {
 		inPool(t, options{}, func(w world) {
 			a := w.Node("alpha-1")
-			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", Expires: time.Now().Add(6 * time.Second)})
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme", Expires: time.Now().Add(6 * time.Second)})
 			require.NoError(t, err)
 			a.SetClock(offset)
 			w.outage(26*time.Second, threeProviders...)

@@ -252,7 +252,7 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 		due := p.dueSteps()
 		missed := func(h *heldStep) bool { return h.turns >= leaderTurns }
 		writes := leads || slices.ContainsFunc(due, missed) && p.bookIsFresh(ctx)
-		done, expired := make(map[*heldStep]bool, len(due)), now-p.retentionUS()
+		done, expired := make(map[*heldStep]bool, len(due)), now-p.Access.RetentionUS()
 		var batch []*heldStep
 		var txn book.Txn
 		size := 0
@@ -418,11 +418,11 @@ func (p *Provider) stepsAfter(ctx context.Context, flight index.ID, after string
 	}
 	size := 0
 	full := func(s *records.Step) bool {
-		size += pageBytes / PageSize
+		size += records.PageBytes / records.PageSize
 		if s.Plan != nil {
 			size += textPerByte * s.Plan.SizeBytes()
 		}
-		return size >= pageBytes
+		return size >= records.PageBytes
 	}
 	inBook := func(s *records.Step) bool {
 		if held := found[s.Place()]; held == nil || held.Flag != nil { // A held change may be about to replace one that was undone.

@@ -71,7 +71,7 @@ func TestALongTimelineComesInPagesAndShowsItsGaps(t *testing.T) {
 		change := func(i int) {
 			f = w.file(a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(time.Duration(i)*time.Second, time.Hour, inAlpha)}))
 		}
-		for i := range provider.PageSize + 10 {
+		for i := range records.PageSize + 10 {
 			change(i + 1)
 		}
 		w.wait(time.Second)
@@ -79,7 +79,7 @@ func TestALongTimelineComesInPagesAndShowsItsGaps(t *testing.T) {
 		a.Steps.Reset(index.Position{}) // As when a snapshot passes over that change.
 		change(-2)
 		_, events := w.timeline(a)
-		require.Len(t, events, provider.PageSize+13)
+		require.Len(t, events, records.PageSize+13)
 		require.Equal(t, []string{"changed", "unrecorded", "changed"}, events[len(events)-3:])
 		require.NotContains(t, events[:len(events)-2], "unrecorded")
 	})

@@ -49,8 +49,7 @@ type dutyStep func(ctx context.Context) (more bool, err error)
 // lead runs each duty to its end, while this node leads the book. One that fails
 // waits for its next turn. None runs on a book that is new or closed, since it would judge by records that a restore has yet to bring.
 func (p *Provider) lead(ctx context.Context, duties ...dutyStep) {
-	isOpen := func() bool { return p.callers.Load().stored != nil && !p.Backups.Closed() }
-	mayLead := func() bool { return p.book.IsLeader() && p.PoolReady() == nil && isOpen() }
+	mayLead := func() bool { return p.book.IsLeader() && p.PoolReady() == nil && p.Access.BookIsOpen() }
 	for _, duty := range duties {
 		for more := true; more && ctx.Err() == nil && mayLead(); {
 			stepCtx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)

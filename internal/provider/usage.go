@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -325,4 +326,52 @@ func (p *Provider) SubscriptionWriter(c Caller, prefix string) feed.Writer {
 			return nil
 		})
 	}
+}
+
+// refuseSuspended refuses a suspended operator more sky, unless it is for a drone that is already in the air.
+func (p *Provider) refuseSuspended(ctx context.Context, c Caller, id index.ID) error {
+	if !c.Suspended {
+		return nil
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := p.index.Get(id); e != nil && p.counts(e) && e.InAir(p.now()) {
+		return nil
+	}
+	return failure(http.StatusForbidden, "suspended",
+		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
+}
+
+// OverLimit refuses a request that would take an operator past one of its limits.
+// name is the limit's name in JSON.
+func OverLimit(name string, limit int) *Error {
+	return failure(http.StatusForbidden, "over_quota",
+		"this would pass the operator's limit %s, which is %d: ask for less, free some, or have the provider raise it", name, limit)
+}
+
+// holdings implements access.Holdings.
+type holdings struct{ *Provider }
+
+// Holders implements access.Holdings.
+func (p holdings) Holders() map[string]bool {
+	holds := map[string]bool{}
+	p.withUsage(func(u *usage) {
+		for name, held := range u.byOperator {
+			holds[name] = held != share{}
+		}
+	})
+	return holds
+}
+
+// HeldBy implements access.Holdings.
+func (p holdings) HeldBy(names []string) []client.Usage {
+	each := make([]client.Usage, len(names))
+	p.withUsage(func(u *usage) {
+		for i, name := range names {
+			held := u.byOperator[name]
+			each[i] = client.Usage{Flights: int(held.flights), HeldKm2Hours: float64(held.m2Hours) / 1e6, StoredMiB: float64(held.bytes) / (1 << 20)}
+		}
+	})
+	return each
 }

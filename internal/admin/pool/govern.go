@@ -15,7 +15,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -60,7 +60,7 @@ func (m *Member) keyProof() string {
 			keys = append(keys, key)
 		}
 	}
-	return provider.NewKeyProof(first.Pool, m.ID, time.Now(), keys...)
+	return access.NewKeyProof(first.Pool, m.ID, time.Now(), keys...)
 }
 
 // change posts a signed change. A retry of one that took effect is refused as

@@ -12,7 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 )
 
 // RotateCredential replaces the built-in credential of a role at every node, and in the
@@ -55,7 +55,7 @@ func (m *Member) newRotation(role string) (token string, rotation client.Rotatio
 	if err != nil {
 		return "", rotation, err
 	}
-	token, rotation = provider.NewRotation(first.Pool, m.ID, role, m.Secret, key)
+	token, rotation = access.NewRotation(first.Pool, m.ID, role, m.Secret, key)
 	return token, rotation, nil
 }
 

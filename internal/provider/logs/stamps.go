@@ -123,7 +123,7 @@ func (p *Pair) NextStamp(ctx context.Context) (uint64, error) {
 }
 
 // RetryBook builds and proposes transactions until one's conditions hold. Each
-// fail.New leaves the local book showing why.
+// failure leaves the local book showing why.
 func (p *Pair) RetryBook(ctx context.Context, build func() (book.Txn, error)) error {
 	for tries := range attempts.Limit {
 		txn, err := build()
@@ -141,7 +141,7 @@ func (p *Pair) RetryBook(ctx context.Context, build func() (book.Txn, error)) er
 	return fail.UnknownOutcome()
 }
 
-// WriteBook returns book.ErrCondition, or else an *fail.Error, if it fails.
+// WriteBook returns book.ErrCondition, or else a *fail.Error, if it fails.
 func (p *Pair) WriteBook(ctx context.Context, txn book.Txn) error {
 	pending, err := p.book.Submit(txn)
 	if err != nil {

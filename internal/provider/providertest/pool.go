@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/replica"
@@ -52,6 +53,7 @@ type Pool struct {
 // Node is one node. Each provider's first holds its seat and leads its book.
 type Node struct {
 	*provider.Provider
+	*access.Gate
 	*restrictions.Desk
 	Name        string
 	Credentials client.PoolCredentials
@@ -169,6 +171,7 @@ func (n *Node) Restart(t testing.TB) {
 	var err error
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
+	n.Gate = n.Access
 	n.Desk = restrictions.New(provider.WriterOf(n.Provider))
 	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -63,7 +64,7 @@ func (d *Desk) BeginImport(ctx context.Context, c provider.Caller, set string) (
 	defer cancel()
 	authority, err := d.authorityOf(ctx, c, index.ID{})
 	if err == nil {
-		err = cmp.Or(provider.CheckName("id", set), provider.Explain(d.proposer.Ready()))
+		err = cmp.Or(access.CheckName("id", set), provider.Explain(d.proposer.Ready()))
 	}
 	m := &Import{Desk: d, authority: authority, set: set, sender: d.senderOf(c, set)}
 	if err == nil {

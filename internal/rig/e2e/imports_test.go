@@ -27,6 +27,8 @@ var layers = [][]string{
 	{"internal/serve"},
 	{"internal/serve/web"},
 	{"internal/provider"},
+	{"internal/provider/access"},
+	{"internal/provider/backup", "internal/provider/feed", "internal/provider/history", "internal/provider/receipt", "internal/provider/records"},
 	{"internal/provider/logs"},
 	{"internal/provider/fail", "internal/provider/secret"},
 	{"internal/provider/attempts"},

@@ -14,7 +14,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -61,7 +61,7 @@ func relisting(t *testing.T, dir string, edit func([]charter.Node) []charter.Nod
 	u.Nodes = edit(u.Nodes)
 	u.Sign(key)
 	return func() error {
-		return c.Do(patient(t), client.Request{Method: http.MethodPost, Path: "/v1/charter/updates", Body: u, KeyProof: provider.NewKeyProof(present.Pool, m.ID, time.Now(), key)}, new([]byte))
+		return c.Do(patient(t), client.Request{Method: http.MethodPost, Path: "/v1/charter/updates", Body: u, KeyProof: access.NewKeyProof(present.Pool, m.ID, time.Now(), key)}, new([]byte))
 	}
 }
 

@@ -13,7 +13,7 @@ func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	issued, err := s.provider.Issue(ctx, c.Caller, client.Credential{
+	issued, err := s.provider.Access.Issue(ctx, c.Caller, client.Credential{
 		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Expires: in.Expires.UTC(),
 	})
 	if err != nil {
@@ -24,7 +24,7 @@ func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) revokeCredential(ctx context.Context, c *Call) error {
-	if err := s.provider.Revoke(ctx, c.Caller, c.id()); err != nil {
+	if err := s.provider.Access.Revoke(ctx, c.Caller, c.id()); err != nil {
 		return err
 	}
 	s.config.Logger.Info("revoked a credential", "credential", c.id())
@@ -32,7 +32,7 @@ func (s *Server) revokeCredential(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) confirmCredential(ctx context.Context, c *Call) error {
-	if err := s.provider.Confirm(ctx, c.Caller, c.id()); err != nil {
+	if err := s.provider.Access.Confirm(ctx, c.Caller, c.id()); err != nil {
 		return err
 	}
 	s.config.Logger.Info("confirmed a credential", "credential", c.id())
@@ -40,7 +40,7 @@ func (s *Server) confirmCredential(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) listCredentials(ctx context.Context, c *Call) error {
-	list, next, err := s.provider.Credentials(ctx, c.Caller, c.Query.Get("page"))
+	list, next, err := s.provider.Access.Credentials(ctx, c.Caller, c.Query.Get("page"))
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (s *Server) listCredentials(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getLogins(ctx context.Context, c *Call) error {
-	return c.answer(s.provider.Logins(ctx, c.Caller))
+	return c.answer(s.provider.Access.Logins(ctx, c.Caller))
 }
 
 func (s *Server) putLogins(ctx context.Context, c *Call) error {
@@ -56,7 +56,7 @@ func (s *Server) putLogins(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	logins, err := s.provider.SetLogins(ctx, c.Caller, in)
+	logins, err := s.provider.Access.SetLogins(ctx, c.Caller, in)
 	if err != nil {
 		return err
 	}

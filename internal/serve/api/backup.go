@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -76,7 +77,7 @@ const (
 // refuseClosed must follow the barrier by which the call's credential was checked.
 func (c *Call) refuseClosed() error {
 	if use := c.route.BookUse; (use == NeedsOpenBook || use == ConfirmsAccess) && c.server.provider.Backups.Closed() {
-		return provider.ErrBookClosed
+		return access.ErrBookClosed
 	}
 	return nil
 }
@@ -91,7 +92,7 @@ func (c *Call) useBook(ctx context.Context) error {
 	case err == nil, errors.Is(err, backup.ErrClosed) && use == OutlastsRestore:
 		return nil
 	case errors.Is(err, backup.ErrClosed):
-		return provider.ErrBookClosed
+		return access.ErrBookClosed
 	}
 	return Fail(http.StatusServiceUnavailable, "no_majority", "this node cannot reach a majority of the provider's book; nothing was proposed, so try again or use another node")
 }
@@ -101,7 +102,7 @@ func (s *Server) rotate(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	if err := s.provider.Rotate(ctx, in, c.Request.RemoteAddr); err != nil {
+	if err := s.provider.Access.Rotate(ctx, in, c.Request.RemoteAddr); err != nil {
 		return err
 	}
 	return answerEmpty(ctx, c)
@@ -114,8 +115,8 @@ func (s *Server) events(ctx context.Context, c *Call) []client.ProviderEvent {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // Status must answer while the book does not.
 	defer cancel()
-	caller, _ := s.provider.Authenticate(ctx, c.Bearer())
-	events, _ := s.provider.Events(caller)
+	caller, _ := s.provider.Access.Authenticate(ctx, c.Bearer())
+	events, _ := s.provider.Access.Events(caller)
 	return events
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/replica"
@@ -78,7 +78,7 @@ func TestOnlyThePresentKeyActsAtALaggingNodeWithoutItsBook(t *testing.T) {
 			request, err := http.NewRequestWithContext(t.Context(), method, lagging.web.URL+path, bytes.NewReader(body))
 			require.NoError(t, err)
 			request.Header.Set("Authorization", "Bearer "+lagging.Credentials.Provider)
-			request.Header.Set(client.KeyProofHeader, provider.NewKeyProof(pact.Pool, "alpha", time.Now(), providertest.Key(signer)))
+			request.Header.Set(client.KeyProofHeader, access.NewKeyProof(pact.Pool, "alpha", time.Now(), providertest.Key(signer)))
 			answer, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
 			require.NoError(t, answer.Body.Close())

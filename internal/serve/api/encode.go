@@ -21,7 +21,7 @@ func AppendString(dst []byte, text string) []byte {
 	return dst
 }
 
-// appendName appends text that needs no escaping: a constant, or what provider.CheckName accepts.
+// appendName appends text that needs no escaping: a constant, or what access.CheckName accepts.
 func appendName(dst []byte, name string) []byte {
 	return append(append(append(dst, '"'), name...), '"')
 }

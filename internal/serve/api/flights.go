@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -167,7 +168,7 @@ func (c *Call) changeState(ctx context.Context, do func(ctx context.Context, c p
 }
 
 func (s *Server) listFlights(ctx context.Context, c *Call) error {
-	limit, err := strconv.Atoi(cmp.Or(c.Query.Get("limit"), strconv.Itoa(provider.PageSize)))
+	limit, err := strconv.Atoi(cmp.Or(c.Query.Get("limit"), strconv.Itoa(records.PageSize)))
 	if err != nil || limit < 1 {
 		return invalid("limit", "must be a whole number from 1 up")
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -25,7 +25,7 @@ func TestANodeWithoutItsBookTakesTheProvidersKeyAndNoCredential(t *testing.T) {
 		for _, signer := range signers {
 			keys = append(keys, providertest.Key(signer))
 		}
-		return h.far.owner.Do(ctx, client.Request{Method: "GET", Path: path, KeyProof: provider.NewKeyProof("test", "alpha", at, keys...)}, nil)
+		return h.far.owner.Do(ctx, client.Request{Method: "GET", Path: path, KeyProof: access.NewKeyProof("test", "alpha", at, keys...)}, nil)
 	}
 	failure(t, 503, read("/v1/charter", time.Now()))
 	failure(t, 503, read("/v1/evidence", time.Now()))

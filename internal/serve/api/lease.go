@@ -99,9 +99,9 @@ func (l *lease) check() (provider.Caller, error) {
 	ctx, stop := l.call.patienceForBook(ctx)
 	defer stop()
 	if l.call.route.Restores {
-		return l.call.server.provider.AuthenticateForRestore(ctx, l.keyProof)
+		return l.call.server.provider.Access.AuthenticateForRestore(ctx, l.keyProof)
 	}
-	now, err := l.call.server.provider.Authenticate(ctx, l.token)
+	now, err := l.call.server.provider.Access.Authenticate(ctx, l.token)
 	err = cmp.Or(l.call.refuseClosed(), err)
 	if was := l.caller; err == nil && (now.Subscriber() != was.Subscriber() || now.Custody != was.Custody || now.Authority != was.Authority) {
 		err = errLostRight

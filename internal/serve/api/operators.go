@@ -8,15 +8,16 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func (s *Server) listOperators(ctx context.Context, c *Call) error {
-	return c.answer(s.provider.Operators(ctx, c.Caller, c.Query.Get("page")))
+	return c.answer(s.provider.Access.Operators(ctx, c.Caller, c.Query.Get("page")))
 }
 
 func (s *Server) getOperator(ctx context.Context, c *Call) error {
-	return c.answer(s.provider.Operator(ctx, c.Caller, c.id()))
+	return c.answer(s.provider.Access.Operator(ctx, c.Caller, c.id()))
 }
 
 func (s *Server) putOperator(ctx context.Context, c *Call) error {
@@ -32,9 +33,9 @@ func (s *Server) putOperator(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	change := provider.ChangeTo(client.OperatorSettings{Limits: in.Limits.Limits, Suspended: in.Suspended})
+	change := access.ChangeTo(client.OperatorSettings{Limits: in.Limits.Limits, Suspended: in.Suspended})
 	change.Limits.StoredMiB, change.Limits.FiledMiBPerDay = in.Limits.StoredMiB, in.Limits.FiledMiBPerDay
-	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), change))
+	return c.answer(s.provider.Access.EditOperator(ctx, c.Caller, c.id(), change))
 }
 
 func (s *Server) patchOperator(ctx context.Context, c *Call) error {
@@ -42,7 +43,7 @@ func (s *Server) patchOperator(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), in))
+	return c.answer(s.provider.Access.EditOperator(ctx, c.Caller, c.id(), in))
 }
 
 func (s *Server) listOperatorFlights(ctx context.Context, c *Call) error {

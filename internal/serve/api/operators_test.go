@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 )
 
 func (h *holder) limit(t *testing.T, settings client.OperatorSettings) {
@@ -109,7 +110,7 @@ func TestAProviderOverseesItsOperatorsAndNobodyElseDoes(t *testing.T) {
 	require.Len(t, operators, 2)
 	require.Equal(t, client.Limits{}, operators[0].Limits, "a built-in credential has no limits")
 	require.Equal(t, "acme", operators[1].Name)
-	require.Equal(t, provider.DefaultLimits, operators[1].Limits)
+	require.Equal(t, access.DefaultLimits, operators[1].Limits)
 	require.Equal(t, 1, operators[1].Usage.Flights)
 	require.InEpsilon(t, 3.1416*0.03*0.03/6, operators[1].Usage.HeldKm2Hours, 0.01)
 	require.Equal(t, h.flight.Reservation, all(t, owner.OperatorFlights(ctx, "acme", true))[0].Reservation)

@@ -14,6 +14,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -42,7 +43,7 @@ func TestALongRestoreIsAnswered(t *testing.T) {
 }
 
 func keyProofOf(id string) string {
-	return provider.NewKeyProof("test", id, time.Now(), providertest.Key(id))
+	return access.NewKeyProof("test", id, time.Now(), providertest.Key(id))
 }
 
 // foundBook loses the book of a provider of one node, and returns that node as 'airpact charter found-book' leaves it.
@@ -110,7 +111,7 @@ func TestOnlyTheProvidersKeyRestoresAndOnlyUntilACallerWrites(t *testing.T) {
 
 	n = n.foundBook(t, pool)
 	failure(t, 401, try(n.owner, ""))
-	failure(t, 401, try(n.owner, provider.NewKeyProof("test", "alpha", time.Now(), providertest.Key("bravo"))))
+	failure(t, 401, try(n.owner, access.NewKeyProof("test", "alpha", time.Now(), providertest.Key("bravo"))))
 	require.NoError(t, try(n.owner.WithToken(""), keyProofOf("alpha")))
 	n.restore(t, older.Bytes())
 	require.NoError(t, n.owner.ConfirmCredential(ctx, issued.ID))

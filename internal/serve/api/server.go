@@ -325,13 +325,13 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 	defer cancel()
 	switch p := c.server.provider; {
 	case c.route.ReadsIndex:
-		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.Bearer())
+		c.Caller, c.unconfirmed, err = p.Access.AuthenticateMeanwhile(ctx, c.Bearer())
 	case c.route.WithoutBook:
-		c.Caller, c.unconfirmed, err = p.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
+		c.Caller, c.unconfirmed, err = p.Access.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
 	case c.route.Restores:
-		c.Caller, err = p.AuthenticateForRestore(ctx, c.Request.Header.Get(client.KeyProofHeader))
+		c.Caller, err = p.Access.AuthenticateForRestore(ctx, c.Request.Header.Get(client.KeyProofHeader))
 	default:
-		c.Caller, err = p.Authenticate(ctx, c.Bearer())
+		c.Caller, err = p.Access.Authenticate(ctx, c.Bearer())
 	}
 	return err
 }

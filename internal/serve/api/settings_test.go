@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
@@ -69,7 +70,7 @@ func TestABookOfAnEarlierReleaseTakesOnlyTheSecretOfItsFlights(t *testing.T) {
 
 func rotation(role, signer string) (string, client.Rotation) {
 	secret := sha256.Sum256([]byte("secret of alpha"))
-	return provider.NewRotation("test", "alpha", role, secret[:], providertest.Key(signer))
+	return access.NewRotation("test", "alpha", role, secret[:], providertest.Key(signer))
 }
 
 func TestARotationReachesEveryNodeAndCannotBeUndone(t *testing.T) {

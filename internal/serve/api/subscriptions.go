@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -18,7 +19,7 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 		Area      *volumeInput `json:"area"`
 		LifetimeS number       `json:"lifetime_s"`
 	}
-	if err := cmp.Or(provider.CheckName("id", c.id()), c.Decode(&in)); err != nil {
+	if err := cmp.Or(access.CheckName("id", c.id()), c.Decode(&in)); err != nil {
 		return err
 	}
 	lifetime, err := in.LifetimeS.seconds("lifetime_s", feed.MaxLifetime)
@@ -61,7 +62,7 @@ func (c *Call) subscriptionWriter() feed.Writer {
 }
 
 func (s *Server) getSubscription(ctx context.Context, c *Call) error {
-	if err := provider.CheckName("id", c.id()); err != nil {
+	if err := access.CheckName("id", c.id()); err != nil {
 		return err
 	}
 	subscription, err := s.config.Feed.Get(ctx, c.Caller.Subscriber(), c.id())
@@ -74,7 +75,7 @@ func (s *Server) getSubscription(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
-	if err := provider.CheckName("id", c.id()); err != nil {
+	if err := access.CheckName("id", c.id()); err != nil {
 		return err
 	}
 	if err := s.config.Feed.Delete(ctx, c.subscriptionWriter(), c.Caller.Subscriber(), c.id()); err != nil {
@@ -85,13 +86,13 @@ func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
 
 func (s *Server) listSubscriptions(ctx context.Context, c *Call) error {
 	page := c.Query.Get("page")
-	if page != "" && provider.CheckName("page", page) != nil {
+	if page != "" && access.CheckName("page", page) != nil {
 		return errBadPage
 	}
 	var list []*feed.Subscription
 	next := ""
 	err := s.config.Feed.List(ctx, c.Caller.Subscriber(), page, func(subscription *feed.Subscription) bool {
-		if len(list) == provider.PageSize {
+		if len(list) == records.PageSize {
 			next = list[len(list)-1].ID
 		} else {
 			list = append(list, subscription)

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file keeps in a node's folder what a book cannot say once it has lost writes: that it has, and
 // who was suspended. A node that starts, or hears of a cut (cuts.go), puts that into the book before it lets any caller in.
@@ -19,12 +19,13 @@ import (
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 )
 
 const (
 	// cutPrefix and the name of a cut say that the credentials which it left have been unconfirmed.
-	cutPrefix = settingsPrefix + "c"
+	cutPrefix = SettingsPrefix + "c"
 	// suspendedFile has a JSON object with the Revision of each suspended operator.
 	suspendedFile = "suspended.json"
 )
@@ -69,37 +70,37 @@ func (a *aside) settled(era uint64) bool {
 }
 
 // keepAside keeps the folder level with the book, until ctx ends and stop has been called.
-func (p *Provider) keepAside(ctx context.Context) (stop func()) {
-	a := &p.aside
-	p.duties.Every(ctx, settingsInterval, func() {
-		if a.folder == "" || a.settled(p.Backups.Era()) && !a.changed.Load() {
+func (g *Gate) keepAside(ctx context.Context) (stop func()) {
+	a := &g.aside
+	g.duties.Every(ctx, settingsInterval, func() {
+		if a.folder == "" || a.settled(g.backups.Era()) && !a.changed.Load() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
-		if p.Unsettled() != nil || p.Backups.Closed() || p.freshAccess(ctx) != nil {
+		if g.Unsettled() != nil || g.backups.Closed() || g.freshAccess(ctx) != nil {
 			return
 		}
 		a.changed.Store(false)
-		if err := p.saveSuspended(); err != nil {
-			p.logger.Warn("cannot keep the list of suspended operators outside the book", "error", err)
+		if err := g.saveSuspended(); err != nil {
+			g.logger.Warn("cannot keep the list of suspended operators outside the book", "error", err)
 		}
 	})
-	return p.book.Watch(operatorPrefix, func(book.Event) { a.changed.Store(true) })
+	return g.book.Watch(operatorPrefix, func(book.Event) { a.changed.Store(true) })
 }
 
-func (p *Provider) saveSuspended() error {
-	a, names := &p.aside, map[string]uint64{}
+func (g *Gate) saveSuspended() error {
+	a, names := &g.aside, map[string]uint64{}
 	a.turn <- struct{}{}
 	defer func() { <-a.turn }()
-	err := p.book.Scan(book.Prefix(operatorPrefix), func(key string, value []byte) bool {
+	err := g.book.Scan(book.Prefix(operatorPrefix), func(key string, value []byte) bool {
 		var set operatorRecord
 		if json.Unmarshal(value, &set) == nil && set.Suspended {
 			names[strings.TrimPrefix(key, operatorPrefix)] = set.Revision
 		}
 		return true
 	})
-	if p.Backups.Closed() || !a.settled(p.Backups.Era()) { // A restore may have emptied the book before that scan.
+	if g.backups.Closed() || !a.settled(g.backups.Era()) { // A restore may have emptied the book before that scan.
 		a.changed.Store(true)
 		return nil
 	}
@@ -114,16 +115,16 @@ func (p *Provider) saveSuspended() error {
 }
 
 // freshAccess is freshBook for a decision on who may do what.
-func (p *Provider) freshAccess(ctx context.Context) error {
-	if err := p.FreshBook(ctx); err != nil {
+func (g *Gate) freshAccess(ctx context.Context) error {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
-	return p.settleAside(ctx)
+	return g.settleAside(ctx)
 }
 
 // settleAside must follow the barrier of a decision on who may do what.
-func (p *Provider) settleAside(ctx context.Context) error {
-	a, era := &p.aside, p.Backups.Era()
+func (g *Gate) settleAside(ctx context.Context) error {
+	a, era := &g.aside, g.backups.Era()
 	if a.settled(era) {
 		return nil
 	}
@@ -131,11 +132,11 @@ func (p *Provider) settleAside(ctx context.Context) error {
 	case a.turn <- struct{}{}:
 		defer func() { <-a.turn }()
 	case <-ctx.Done():
-		return unavailable(theBook, ctx.Err())
+		return fail.Unavailable(fail.TheBook, ctx.Err())
 	}
 	if !a.settled(era) {
-		if err := p.recallAside(ctx); err != nil {
-			return unavailable(theBook, err)
+		if err := g.recallAside(ctx); err != nil {
+			return fail.Unavailable(fail.TheBook, err)
 		}
 		a.recalled.Store(era)
 	}
@@ -144,13 +145,13 @@ func (p *Provider) settleAside(ctx context.Context) error {
 
 // recallAside suspends again each operator whose record in the book is older than its suspension, or missing.
 // A book that was cut may also lack revocations, so its credentials and logins must be confirmed.
-func (p *Provider) recallAside(ctx context.Context) error {
-	cuts := p.aside.cuts.names()
+func (g *Gate) recallAside(ctx context.Context) error {
+	cuts := g.aside.cuts.names()
 	cut := len(cuts) > 0
-	for name, revision := range p.aside.suspended {
-		err := p.RetryBook(ctx, func() (book.Txn, error) {
+	for name, revision := range g.aside.suspended {
+		err := g.logs.RetryBook(ctx, func() (book.Txn, error) {
 			key := operatorPrefix + name
-			was, found, err := p.book.Get(key)
+			was, found, err := g.book.Get(key)
 			var record operatorRecord
 			if found {
 				err = json.Unmarshal(was, &record)
@@ -173,27 +174,27 @@ func (p *Provider) recallAside(ctx context.Context) error {
 	for _, name := range cuts {
 		done := cutPrefix + name
 		for _, prefix := range [...]string{credentialPrefix, loginsKey} {
-			if err := p.unconfirmAll(ctx, book.Prefix(prefix), done); err != nil {
+			if err := g.unconfirmAll(ctx, book.Prefix(prefix), done); err != nil {
 				return err
 			}
 		}
-		if err := p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: done, Value: []byte("true")}}}); err != nil {
+		if err := g.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: done, Value: []byte("true")}}}); err != nil {
 			return err
 		}
 	}
-	p.logger.Warn("the book was cut short, so issued credentials and logins are refused until 'airpact credentials confirm'")
-	return p.aside.cuts.close(cuts)
+	g.logger.Warn("the book was cut short, so issued credentials and logins are refused until 'airpact credentials confirm'")
+	return g.aside.cuts.close(cuts)
 }
 
 // unconfirmAll stops once the book has the key done, since a sibling has then finished, and some may have been confirmed again.
-func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range, done string) error {
+func (g *Gate) unconfirmAll(ctx context.Context, rest book.Range, done string) error {
 	for {
-		if _, finished, err := p.book.Get(done); finished || err != nil {
+		if _, finished, err := g.book.Get(done); finished || err != nil {
 			return err
 		}
 		txn := book.Txn{Conditions: []book.Condition{book.Absent(done)}}
 		var damage error
-		err := p.book.Scan(rest, func(key string, value []byte) bool {
+		err := g.book.Scan(rest, func(key string, value []byte) bool {
 			if len(value) == 0 { // It is revoked.
 				return true
 			}
@@ -206,7 +207,7 @@ func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range, done strin
 		if err := errors.Join(err, damage); err != nil || len(txn.Puts) == 0 {
 			return err
 		}
-		if err := p.book.Do(ctx, txn); err == nil {
+		if err := g.book.Do(ctx, txn); err == nil {
 			rest = rest.After(txn.Puts[len(txn.Puts)-1].Key)
 		} else if !errors.Is(err, book.ErrCondition) {
 			return err

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file keeps a change of an operator that is made while the book waits for a restore, such as a
 // suspension that must hold from the moment that the book opens. The restore's last step makes it again, on the backup's record.
@@ -10,10 +10,11 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 )
 
 // earlyChangePrefix and an operator's name hold a client.OperatorChange, with every setting that has been given.
-const earlyChangePrefix = settingsPrefix + "e"
+const earlyChangePrefix = SettingsPrefix + "e"
 
 // changed returns an operator's settings after a change.
 func changed(set client.OperatorSettings, change client.OperatorChange) client.OperatorSettings {
@@ -23,22 +24,22 @@ func changed(set client.OperatorSettings, change client.OperatorChange) client.O
 }
 
 // addEarlyChange adds to the transaction of a change what makes it outlast a restore, if the book waits for one.
-func (r restorer) addEarlyChange(txn *book.Txn, name string, change client.OperatorChange) error {
-	stillWaiting, waits := r.Backups.Waiting()
-	if !waits && r.Backups.Closed() {
+func (g *Gate) addEarlyChange(txn *book.Txn, name string, change client.OperatorChange) error {
+	stillWaiting, waits := g.backups.Waiting()
+	if !waits && g.backups.Closed() {
 		return ErrBookClosed
 	} else if !waits {
 		return nil
 	}
 	key := earlyChangePrefix + name
-	earlier, found, err := r.book.Get(key)
+	earlier, found, err := g.book.Get(key)
 	var all client.OperatorChange
 	if found {
 		err = json.Unmarshal(earlier, &all)
 	}
 	text, _ := json.Marshal(change) // It holds only numbers and flags, as all does.
 	if err := errors.Join(err, json.Unmarshal(text, &all)); err != nil {
-		return unavailable(theBook, err)
+		return fail.Unavailable(fail.TheBook, err)
 	}
 	text, _ = json.Marshal(all)
 	txn.Conditions = append(txn.Conditions, stillWaiting, book.Unchanged(key, earlier))
@@ -47,18 +48,18 @@ func (r restorer) addEarlyChange(txn *book.Txn, name string, change client.Opera
 }
 
 // makeEarlyChanges returns the transaction that makes them all. They stay, in case the book is filled again.
-func (r restorer) makeEarlyChanges() (txn book.Txn, err error) {
-	scanErr := r.book.Scan(book.Prefix(earlyChangePrefix), func(key string, value []byte) bool {
+func (g *Gate) makeEarlyChanges() (txn book.Txn, err error) {
+	scanErr := g.book.Scan(book.Prefix(earlyChangePrefix), func(key string, value []byte) bool {
 		key = operatorPrefix + strings.TrimPrefix(key, earlyChangePrefix)
 		var change client.OperatorChange
 		var record operatorRecord
-		stored, found, getErr := r.book.Get(key)
+		stored, found, getErr := g.book.Get(key)
 		if err = errors.Join(getErr, json.Unmarshal(value, &change)); err == nil && found {
 			err = json.Unmarshal(stored, &record)
 		}
 		record.OperatorSettings = changed(record.OperatorSettings, change)
 		if change.Suspended != nil { // Otherwise a later suspension in a node's folder must still count: see aside.go.
-			record.Revision = max(record.Revision, r.index.Seq()) + 1
+			record.Revision = max(record.Revision, g.index.Seq()) + 1
 		}
 		value, _ = json.Marshal(record) // It holds only numbers and flags.
 		txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(key, stored)), append(txn.Puts, book.Put{Key: key, Value: value})

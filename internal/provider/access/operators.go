@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file keeps what a provider decides about each of its operators: their limits,
 // and whether they are suspended. All of it stays in the book, so rivals learn none of it.
@@ -9,12 +9,12 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/provider/fail"
+	"github.com/airpact/airpact/internal/provider/records"
 )
 
 // operatorPrefix and an operator's name hold its operatorRecord, as JSON.
@@ -26,22 +26,22 @@ const builtInOperator, builtInEmergency, builtInProvider = "@operator", "@emerge
 var builtInOperators = []string{builtInOperator, builtInEmergency, builtInProvider}
 
 func checkOperator(name string) error {
-	if slices.Contains(builtInOperators, name) || isSubject(name) {
+	if slices.Contains(builtInOperators, name) || IsSubject(name) {
 		return nil
 	}
 	return CheckName("operator", name)
 }
 
-// localOperator reads an operator's settings from the local book, and leaves out its usage.
-func (p *Provider) localOperator(name string) (client.Operator, error) {
+// LocalOperator reads an operator's settings from the local book, and leaves out its usage.
+func (g *Gate) LocalOperator(name string) (client.Operator, error) {
 	var set client.OperatorSettings
-	if err := p.ReadJSON(operatorPrefix+name, &set); err != nil {
+	if err := g.logs.ReadJSON(operatorPrefix+name, &set); err != nil {
 		return client.Operator{}, err
 	}
 	usual := DefaultLimits
 	if slices.Contains(builtInOperators, name) {
 		usual = client.Limits{}
-	} else if isSubject(name) {
+	} else if IsSubject(name) {
 		usual = subjectLimits
 	}
 	// An operator that has been given more flights than usual gets as much more room for them.
@@ -61,8 +61,8 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 }
 
 // SetOperator replaces an operator's settings. A lower limit cancels nothing.
-func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
-	return p.EditOperator(ctx, c, name, ChangeTo(set))
+func (g *Gate) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
+	return g.EditOperator(ctx, c, name, ChangeTo(set))
 }
 
 // ChangeTo returns the change that gives every setting.
@@ -75,55 +75,55 @@ func ChangeTo(set client.OperatorSettings) client.OperatorChange {
 }
 
 // EditOperator changes the settings that are given, and keeps the others.
-func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, change client.OperatorChange) (*client.Operator, error) {
-	if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
+func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change client.OperatorChange) (*client.Operator, error) {
+	if err := cmp.Or(c.MustBeProvider(), checkOperator(name)); err != nil {
 		return nil, err
 	}
 	if name == builtInProvider {
-		return nil, invalid("operator", "is the provider itself, which has no limits")
+		return nil, fail.Invalid("operator", "is the provider itself, which has no limits")
 	}
 	l := changed(client.OperatorSettings{}, change).Limits
 	limits := []int{l.HeldKm2Hours, l.VolumeKm2, l.Flights, l.StoredMiB, l.FiledMiBPerDay, l.Subscriptions, l.Streams, l.RequestsPerSecond}
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
-		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
+		return nil, fail.Invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
 	key := operatorPrefix + name
-	_, err := p.WriteRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
+	_, err := g.logs.WriteRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
 		var was operatorRecord
-		record, _, err := p.book.Get(key)
+		record, _, err := g.book.Get(key)
 		if err != nil {
-			return unavailable(theBook, err)
+			return fail.Unavailable(fail.TheBook, err)
 		}
 		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
-		if err := (restorer{p}).addEarlyChange(txn, name, change); err != nil {
+		if err := g.addEarlyChange(txn, name, change); err != nil {
 			return err
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		next := operatorRecord{OperatorSettings: changed(was.OperatorSettings, change), Revision: max(was.Revision, p.index.Seq()) + 1}
+		next := operatorRecord{OperatorSettings: changed(was.OperatorSettings, change), Revision: max(was.Revision, g.index.Seq()) + 1}
 		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(next)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	described, err := p.describeOperators([]string{name})
+	described, err := g.describeOperators([]string{name})
 	if err != nil {
-		return nil, afterProposal(err)
+		return nil, fail.AfterProposal(err)
 	}
 	return &described[0], nil
 }
 
 // Operator returns an operator's limits and usage, to its provider or to itself.
-func (p *Provider) Operator(ctx context.Context, c Caller, name string) (*client.Operator, error) {
+func (g *Gate) Operator(ctx context.Context, c Caller, name string) (*client.Operator, error) {
 	if name != c.Operator {
-		if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
+		if err := cmp.Or(c.MustBeProvider(), checkOperator(name)); err != nil {
 			return nil, err
 		}
 	}
-	if err := p.FreshLogs(ctx); err != nil {
+	if err := g.logs.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
-	described, err := p.describeOperators([]string{name})
+	described, err := g.describeOperators([]string{name})
 	if err != nil {
 		return nil, err
 	}
@@ -131,25 +131,20 @@ func (p *Provider) Operator(ctx context.Context, c Caller, name string) (*client
 }
 
 // Operators returns one page of the operators that have a credential, settings or a live flight.
-func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*client.OperatorList, error) {
-	if err := c.mustBeProvider(); err != nil {
+func (g *Gate) Operators(ctx context.Context, c Caller, page string) (*client.OperatorList, error) {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
-	if err := p.FreshLogs(ctx); err != nil {
+	if err := g.logs.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
-	known := map[string]bool{}
-	p.withUsage(func(u *usage) {
-		for name, held := range u.byOperator {
-			known[name] = held != share{}
-		}
-	})
+	known := g.holdings.Holders()
 	err := errors.Join(
-		p.book.Scan(book.Prefix(operatorPrefix), func(key string, _ []byte) bool {
+		g.book.Scan(book.Prefix(operatorPrefix), func(key string, _ []byte) bool {
 			known[key[len(operatorPrefix):]] = true
 			return true
 		}),
-		p.book.Scan(book.Prefix(credentialPrefix), func(_ string, value []byte) bool {
+		g.book.Scan(book.Prefix(credentialPrefix), func(_ string, value []byte) bool {
 			var issued Credential
 			if json.Unmarshal(value, &issued) == nil { // A revoked one is empty.
 				known[issued.Operator] = true
@@ -157,47 +152,29 @@ func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*clien
 			return true
 		}))
 	if err != nil {
-		return nil, unavailable(theBook, err)
+		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(name string) bool { return !known[name] || name <= page })
 	list := new(client.OperatorList)
-	if len(names) > PageSize {
-		names, list.Next = names[:PageSize], names[PageSize-1]
+	if len(names) > records.PageSize {
+		names, list.Next = names[:records.PageSize], names[records.PageSize-1]
 	}
-	list.Operators, err = p.describeOperators(names)
+	list.Operators, err = g.describeOperators(names)
 	return list, err
 }
 
-func (p *Provider) describeOperators(names []string) (operators []client.Operator, err error) {
+func (g *Gate) describeOperators(names []string) (operators []client.Operator, err error) {
 	operators = make([]client.Operator, len(names))
 	for i, name := range names {
-		operators[i], err = p.localOperator(name)
+		operators[i], err = g.LocalOperator(name)
 		if err != nil {
 			return nil, err
 		}
 	}
-	p.withUsage(func(u *usage) {
-		for i, name := range names {
-			held := u.byOperator[name]
-			operators[i].Usage = client.Usage{Flights: int(held.flights), HeldKm2Hours: float64(held.m2Hours) / 1e6, StoredMiB: float64(held.bytes) / (1 << 20)}
-		}
-	})
+	for i, held := range g.holdings.HeldBy(names) {
+		operators[i].Usage = held
+	}
 	return operators, nil
-}
-
-// refuseSuspended refuses a suspended operator more sky, unless it is for a drone that is already in the air.
-func (p *Provider) refuseSuspended(ctx context.Context, c Caller, id index.ID) error {
-	if !c.Suspended {
-		return nil
-	}
-	if err := p.Fresh(ctx); err != nil {
-		return err
-	}
-	if e := p.index.Get(id); e != nil && p.counts(e) && e.InAir(p.now()) {
-		return nil
-	}
-	return failure(http.StatusForbidden, "suspended",
-		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
 }
 
 // DefaultLimits bind an operator with an issued credential until its provider
@@ -211,10 +188,3 @@ var DefaultLimits = client.Limits{
 // with many operators. It gets a quarter of a provider's smallest default quota.
 // The standard has its own limits on the rest.
 var subjectLimits = client.Limits{HeldKm2Hours: 5000, StoredMiB: 512}
-
-// OverLimit refuses a request that would take an operator past one of its limits.
-// name is the limit's name in JSON.
-func OverLimit(name string, limit int) *Error {
-	return failure(http.StatusForbidden, "over_quota",
-		"this would pass the operator's limit %s, which is %d: ask for less, free some, or have the provider raise it", name, limit)
-}

@@ -1,4 +1,4 @@
-package provider_test
+package access_test
 
 import (
 	"crypto/ed25519"
@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -27,7 +27,7 @@ func (w world) replaceKeyBehind() *node {
 }
 
 func proofBy(signer string) string {
-	return provider.NewKeyProof("test", "alpha", time.Now(), providertest.Key(signer))
+	return access.NewKeyProof("test", "alpha", time.Now(), providertest.Key(signer))
 }
 
 func TestANodeThatLagsTakesNoProofOfAReplacedKey(t *testing.T) {

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file takes the tokens of the provider's own OpenID Connect issuer as credentials.
 // The settings are in the book, so they need no rival's vote and no rival sees them.
@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 )
 
 const (
@@ -34,36 +35,36 @@ const (
 // isLogin reports whether a token has the three parts of a JSON Web Token. An issued credential has two.
 func isLogin(token string) bool { return strings.Count(token, ".") == 2 }
 
-func (p *Provider) localLogins() (logins client.Logins, err error) {
-	err = p.ReadJSON(loginsKey, &logins)
+func (g *Gate) localLogins() (logins client.Logins, err error) {
+	err = g.logs.ReadJSON(loginsKey, &logins)
 	return logins, err
 }
 
 // Logins returns the provider's settings for logins.
-func (p *Provider) Logins(ctx context.Context, c Caller) (client.Logins, error) {
-	if err := cmp.Or(c.mustBeProvider(), p.FreshBook(ctx)); err != nil {
+func (g *Gate) Logins(ctx context.Context, c Caller) (client.Logins, error) {
+	if err := cmp.Or(c.MustBeProvider(), g.logs.FreshBook(ctx)); err != nil {
 		return client.Logins{}, err
 	}
-	return p.localLogins()
+	return g.localLogins()
 }
 
 // SetLogins replaces those settings, and returns them with their defaults filled in.
 // Sending back the unconfirmed ones, just as they were read, confirms them.
-func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) (client.Logins, error) {
-	err, confirms := c.mustBeProvider(), want.Unconfirmed
+func (g *Gate) SetLogins(ctx context.Context, c Caller, want client.Logins) (client.Logins, error) {
+	err, confirms := c.MustBeProvider(), want.Unconfirmed
 	want.Unconfirmed = false
 	if confirms && err == nil {
-		if err = p.confirmLogins(ctx, want); !errors.Is(err, errOtherLogins) {
+		if err = g.confirmLogins(ctx, want); !errors.Is(err, errOtherLogins) {
 			return want, err
 		}
 		err = nil
 	}
 	if off := want.Issuer+want.Audience+want.KeysURL+want.OperatorClaim+want.RolesClaim == "" && len(want.Roles) == 0; err == nil && !off {
-		err = p.completeLogins(ctx, &want)
+		err = g.completeLogins(ctx, &want)
 	}
 	if err == nil {
 		value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
-		_, err = p.WriteRecord(ctx, loginsKey, value, nil)
+		_, err = g.logs.WriteRecord(ctx, loginsKey, value, nil)
 	}
 	return want, err
 }
@@ -71,15 +72,15 @@ func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) 
 var errOtherLogins = errors.New("the book has other settings for logins")
 
 // confirmLogins sets nothing, so it needs neither the pool nor the issuer.
-func (p *Provider) confirmLogins(ctx context.Context, want client.Logins) error {
-	if err := p.FreshBook(ctx); err != nil {
+func (g *Gate) confirmLogins(ctx context.Context, want client.Logins) error {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
 	value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
-	return p.RetryBook(ctx, func() (book.Txn, error) {
-		record, _, err := p.book.Get(loginsKey)
+	return g.logs.RetryBook(ctx, func() (book.Txn, error) {
+		record, _, err := g.book.Get(loginsKey)
 		if err != nil {
-			return book.Txn{}, unavailable(theBook, err)
+			return book.Txn{}, fail.Unavailable(fail.TheBook, err)
 		} else if held, _ := edited(record, func(l *client.Logins) { l.Unconfirmed = false }); !bytes.Equal(held, value) {
 			return book.Txn{}, errOtherLogins
 		}
@@ -87,24 +88,24 @@ func (p *Provider) confirmLogins(ctx context.Context, want client.Logins) error 
 	})
 }
 
-func (p *Provider) completeLogins(ctx context.Context, l *client.Logins) error {
+func (g *Gate) completeLogins(ctx context.Context, l *client.Logins) error {
 	switch err := issuers.CheckURL(l.Issuer); {
 	case err != nil:
-		return invalid("issuer", "%v", err)
+		return fail.Invalid("issuer", "%v", err)
 	case l.Audience == "":
-		return invalid("audience", "is missing; without it, a token that was meant for another service would be taken")
+		return fail.Invalid("audience", "is missing; without it, a token that was meant for another service would be taken")
 	case len(l.Roles) > maxRoles:
-		return invalid("roles", "may be %d at most", maxRoles)
+		return fail.Invalid("roles", "may be %d at most", maxRoles)
 	}
-	if err := p.Fresh(ctx); err != nil {
+	if err := g.logs.Fresh(ctx); err != nil {
 		return err
 	}
 	for i, role := range l.Roles {
 		field := fmt.Sprintf("roles[%d].", i)
 		if role.Name == "" {
-			return invalid(field+"name", "is missing")
+			return fail.Invalid(field+"name", "is missing")
 		}
-		if err := p.checkRights(field, role.MaxPriority, role.Authority); err != nil {
+		if err := g.checkRights(field, role.MaxPriority, role.Authority); err != nil {
 			return err
 		}
 	}
@@ -114,20 +115,20 @@ func (p *Provider) completeLogins(ctx context.Context, l *client.Logins) error {
 		admission.Of(ctx).Rest()
 		found, err := issuers.Discover(ctx, l.Issuer)
 		if err != nil {
-			return invalid("issuer", "%v", err)
+			return fail.Invalid("issuer", "%v", err)
 		}
 		l.KeysURL = found.KeysURL
 	}
 	if err := issuers.CheckURL(l.KeysURL); err != nil {
-		return invalid("keys_url", "%v", err)
+		return fail.Invalid("keys_url", "%v", err)
 	}
 	l.OperatorClaim, l.RolesClaim = cmp.Or(l.OperatorClaim, "sub"), cmp.Or(l.RolesClaim, "roles")
 	return nil
 }
 
 // login verifies a token by the local book's settings, which may be stale.
-func (p *Provider) login(token string) (Caller, error) {
-	l, err := p.localLogins()
+func (g *Gate) login(token string) (Caller, error) {
+	l, err := g.localLogins()
 	switch {
 	case err != nil:
 		return Caller{}, err
@@ -138,15 +139,15 @@ func (p *Provider) login(token string) (Caller, error) {
 	}
 	claims := jwt.MapClaims{}
 	by := issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}, IDTokens: l.IDTokens}
-	latest := p.expiryTime()
-	until, err := p.loginKeys.Verify(token, by, claims, time.UnixMicro(latest))
+	latest := g.expiryTime()
+	until, err := g.loginKeys.Verify(token, by, claims, time.UnixMicro(latest))
 	switch {
 	case errors.Is(err, issuers.ErrNoKeys):
-		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
+		return Caller{}, fail.New(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
 	case errors.Is(err, issuers.ErrIDToken):
 		return Caller{}, badLogin("%v, unless the provider sets id_tokens for its logins", issuers.ErrIDToken)
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return Caller{}, p.expired(latest, badLogin("%v", err))
+		return Caller{}, g.expired(latest, badLogin("%v", err))
 	case err != nil:
 		return Caller{}, badLogin("%v", err)
 	}
@@ -160,7 +161,7 @@ func (p *Provider) login(token string) (Caller, error) {
 		named := claim(claims, l.RolesClaim)
 		i := slices.IndexFunc(l.Roles, func(r client.Role) bool { return includes(named, r.Name) })
 		if i < 0 {
-			return Caller{}, forbidden("the login's %s names no role that this provider takes", l.RolesClaim)
+			return Caller{}, fail.Forbidden("the login's %s names no role that this provider takes", l.RolesClaim)
 		}
 		role = l.Roles[i]
 	}
@@ -169,8 +170,8 @@ func (p *Provider) login(token string) (Caller, error) {
 	}, nil
 }
 
-func badLogin(format string, args ...any) *Error {
-	return failure(http.StatusUnauthorized, "unauthorized", "the login is no good: "+format, args...)
+func badLogin(format string, args ...any) *fail.Error {
+	return fail.New(http.StatusUnauthorized, "unauthorized", "the login is no good: "+format, args...)
 }
 
 // claim finds a claim by its name, or else by a path of names with dots between them.

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file spreads the news that a book was cut short, and so may lack revocations.
 //

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file keeps a provider's nodes agreed on what is typed into each one's node.json.
 //
@@ -21,17 +21,17 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
-	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (
-	// settingsPrefix starts the keys that describe this book's own nodes, which a restore leaves alone. Package backup has one too.
-	settingsPrefix = "g1"
-	settingsKey    = settingsPrefix + "s"
+	// SettingsPrefix starts the keys that describe this book's own nodes, which a restore leaves alone. Package backup has one too.
+	SettingsPrefix = "g1"
+	settingsKey    = SettingsPrefix + "s"
 	// statementPrefix and a node's name hold that node's statement.
-	statementPrefix = settingsPrefix + "n"
+	statementPrefix = SettingsPrefix + "n"
 
 	settingsInterval = 100 * time.Millisecond
 	// secretSamples is how many flights a secret is tried on. An earlier release
@@ -46,7 +46,7 @@ type settings struct {
 	// Credentials has the hash of each built-in credential by its role, and Retired those that they replaced.
 	Credentials map[string]string `json:"credentials"`
 	Retired     []string          `json:"retired,omitempty"`
-	// Stamp is that of the latest rotation: see stamps.go.
+	// Stamp is that of the latest rotation: see package logs.
 	Stamp uint64 `json:"stamp,omitempty"`
 }
 
@@ -57,8 +57,8 @@ type statement struct {
 	RetentionUS int64 `json:"retention_us"`
 }
 
-func ownSettings(config Config, s *secret.Secret) settings {
-	check := s.Check()
+func ownSettings(config Config) settings {
+	check := config.Secret.Check()
 	own := settings{Secret: hex.EncodeToString(check[:]), Credentials: map[string]string{}}
 	for role, token := range config.Credentials.ByRole() {
 		own.Credentials[role] = hashToken(*token)
@@ -72,7 +72,7 @@ func (s settings) encode() []byte {
 }
 
 // refuses returns why a node with the settings own must not serve, or nil.
-func (s settings) refuses(own settings) *Error {
+func (s settings) refuses(own settings) *fail.Error {
 	if own.Secret != s.Secret {
 		return wrongSecret()
 	}
@@ -84,21 +84,21 @@ func (s settings) refuses(own settings) *Error {
 	return nil
 }
 
-func wrongSecret() *Error {
+func wrongSecret() *fail.Error {
 	return wrongSetting("secret", "copy it from provider.json or another node")
 }
 
 // codeWrongSetting marks the refusal of a node whose settings are not its provider's.
 const codeWrongSetting = "wrong_setting"
 
-func wrongSetting(field, remedy string) *Error {
-	e := failure(http.StatusServiceUnavailable, codeWrongSetting,
+func wrongSetting(field, remedy string) *fail.Error {
+	e := fail.New(http.StatusServiceUnavailable, codeWrongSetting,
 		"%s in this node's node.json is not the one that the provider's book was made with: %s, and restart the node", field, remedy)
 	e.Field = field
 	return e
 }
 
-var errUnagreed = failure(http.StatusServiceUnavailable, "not_ready",
+var errUnagreed = fail.New(http.StatusServiceUnavailable, "not_ready",
 	"this node has yet to see that a sibling has the same secret and credentials in its node.json; if this lasts, compare them")
 
 // agreement is how this node stands with the settings in its local book. It is immutable.
@@ -108,85 +108,85 @@ type agreement struct {
 	// stored is the book's record, or nil.
 	stored []byte
 	// refusal is nil if the node may serve.
-	refusal *Error
+	refusal *fail.Error
 }
 
 // readAgreement looks in the local book.
-func (p *Provider) readAgreement() agreement {
+func (g *Gate) readAgreement() agreement {
 	var agreed settings
-	stored, found, err := p.book.Get(settingsKey)
+	stored, found, err := g.book.Get(settingsKey)
 	if found {
 		err = json.Unmarshal(stored, &agreed)
 	}
 	if !found || err != nil {
-		return agreement{settings: p.own, refusal: errUnagreed}
+		return agreement{settings: g.own, refusal: errUnagreed}
 	}
-	return agreement{settings: agreed, stored: stored, refusal: agreed.refuses(p.own)}
+	return agreement{settings: agreed, stored: stored, refusal: agreed.refuses(g.own)}
 }
 
 // Unsettled returns why this node's settings keep it from serving, or nil. The
 // error has a Field once a fresh book has shown that setting to be wrong.
-func (p *Provider) Unsettled() *Error {
-	if p.callers.Load().refusal == nil {
+func (g *Gate) Unsettled() *fail.Error {
+	if g.callers.Load().refusal == nil {
 		return nil
 	}
-	return cmp.Or(p.wrongSetting.Load(), errUnagreed)
+	return cmp.Or(g.wrongSetting.Load(), errUnagreed)
 }
 
 // CheckSettings compares this node's settings with a fresh book's, and gives the book its first.
-func (p *Provider) CheckSettings(ctx context.Context) error {
-	err := p.agree(ctx)
-	refusal, _ := errors.AsType[*Error](err)
+func (g *Gate) CheckSettings(ctx context.Context) error {
+	err := g.agree(ctx)
+	refusal, _ := errors.AsType[*fail.Error](err)
 	switch {
 	case err == nil:
-		p.wrongSetting.Store(nil)
-	case refusal != nil && refusal.Code == codeWrongSetting && p.wrongSetting.Swap(refusal) == nil:
-		p.logger.Error("this node refuses to serve", "field", refusal.Field, "why", refusal.Message)
+		g.wrongSetting.Store(nil)
+	case refusal != nil && refusal.Code == codeWrongSetting && g.wrongSetting.Swap(refusal) == nil:
+		g.logger.Error("this node refuses to serve", "field", refusal.Field, "why", refusal.Message)
 	}
 	return err
 }
 
-func (p *Provider) agree(ctx context.Context) error {
-	if err := p.FreshBook(ctx); err != nil {
+func (g *Gate) agree(ctx context.Context) error {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
-	if p.callers.Load().stored == nil {
-		if matches, err := p.matchesFlights(p.records.Samples); err != nil {
-			return unavailable(theBook, err)
+	if g.callers.Load().stored == nil {
+		if matches, err := g.matchesFlights(g.records.Samples); err != nil {
+			return fail.Unavailable(fail.TheBook, err)
 		} else if !matches {
 			return wrongSecret()
 		}
 	}
-	own := p.own.encode()
-	stated, _ := json.Marshal(statement{own, p.retention.Microseconds()}) // Both are valid JSON.
-	if old, _, _ := p.book.Get(statementPrefix + p.node); !bytes.Equal(old, stated) {
-		if err := p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: statementPrefix + p.node, Value: stated}}, Urgent: true}); err != nil {
-			return unavailable(theBook, err)
+	own := g.own.encode()
+	stated, _ := json.Marshal(statement{own, g.retention.Microseconds()}) // Both are valid JSON.
+	if old, _, _ := g.book.Get(statementPrefix + g.node); !bytes.Equal(old, stated) {
+		if err := g.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: statementPrefix + g.node, Value: stated}}, Urgent: true}); err != nil {
+			return fail.Unavailable(fail.TheBook, err)
 		}
 	}
-	p.stated.Store(true)
-	if p.callers.Load().stored == nil && p.seconded(own) {
-		puts, err := restorer{p}.firstState()
+	g.stated.Store(true)
+	if g.callers.Load().stored == nil && g.seconded(own) {
+		puts, err := g.firstState()
 		if err == nil {
 			puts = append(puts, book.Put{Key: settingsKey, Value: own})
-			err = p.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Absent(settingsKey)}, Puts: puts, Urgent: true})
+			err = g.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Absent(settingsKey)}, Puts: puts, Urgent: true})
 		}
 		if err != nil && !errors.Is(err, book.ErrCondition) { // A sibling may have been first.
-			return unavailable(theBook, err)
+			return fail.Unavailable(fail.TheBook, err)
 		}
 	}
-	if refusal := p.callers.Load().refusal; refusal != nil {
+	if refusal := g.callers.Load().refusal; refusal != nil {
 		return refusal
 	}
 	return nil
 }
 
 // matchesFlights reports whether the secret gives one of some flights its id, or there are none.
-func (p *Provider) matchesFlights(each func(visit func(index.ID, records.Name) bool) error) (bool, error) {
+func (g *Gate) matchesFlights(each func(visit func(index.ID, records.Name) bool) error) (bool, error) {
 	tried, matched := 0, false
 	err := each(func(id index.ID, name records.Name) bool {
 		tried++
-		own := p.secret.FlightID(name.Operator, name.Flight)
+		own := g.secret.FlightID(name.Operator, name.Flight)
 		matched = [8]byte(own[:]) == [8]byte(id[:]) // The rest may bear the provider's brand.
 		return !matched && tried < secretSamples
 	})
@@ -194,12 +194,12 @@ func (p *Provider) matchesFlights(each func(visit func(index.ID, records.Name) b
 }
 
 // statements returns those of the book's present nodes, and how many nodes it has.
-func (p *Provider) statements() (list []statement, nodes int) {
-	for _, party := range p.book.Roster().Parties {
+func (g *Gate) statements() (list []statement, nodes int) {
+	for _, party := range g.book.Roster().Parties {
 		for _, node := range party.Nodes {
 			nodes++
 			var s statement
-			if value, _, _ := p.book.Get(statementPrefix + node.Name); json.Unmarshal(value, &s) == nil {
+			if value, _, _ := g.book.Get(statementPrefix + node.Name); json.Unmarshal(value, &s) == nil {
 				list = append(list, s)
 			}
 		}
@@ -208,16 +208,16 @@ func (p *Provider) statements() (list []statement, nodes int) {
 }
 
 // seconded reports whether two nodes have stated these settings, or the book has only one.
-func (p *Provider) seconded(settings []byte) bool {
-	list, nodes := p.statements()
+func (g *Gate) seconded(settings []byte) bool {
+	list, nodes := g.statements()
 	same := slices.DeleteFunc(list, func(s statement) bool { return !bytes.Equal(s.Settings, settings) })
 	return len(same) >= 2 || nodes == 1
 }
 
-// retentionUS is the longest that any node asks for, so that one node's slip deletes nothing.
-func (p *Provider) retentionUS() int64 {
-	longest := p.retention.Microseconds()
-	list, _ := p.statements()
+// RetentionUS is the longest that any node asks for, so that one node's slip deletes nothing.
+func (g *Gate) RetentionUS() int64 {
+	longest := g.retention.Microseconds()
+	list, _ := g.statements()
 	for _, s := range list {
 		longest = max(longest, s.RetentionUS)
 	}
@@ -225,14 +225,14 @@ func (p *Provider) retentionUS() int64 {
 }
 
 // followSettings checks the settings until they are agreed, and passes on each rotation of a credential.
-func (p *Provider) followSettings(ctx context.Context, rotated func(role, hash string)) {
-	saved := maps.Clone(p.own.Credentials)
-	p.duties.Every(ctx, settingsInterval, func() {
-		now := p.callers.Load()
-		if now.refusal != nil || !p.stated.Load() {
+func (g *Gate) followSettings(ctx context.Context, rotated func(role, hash string)) {
+	saved := maps.Clone(g.own.Credentials)
+	g.duties.Every(ctx, settingsInterval, func() {
+		now := g.callers.Load()
+		if now.refusal != nil || !g.stated.Load() {
 			ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 			defer cancel()
-			_ = p.CheckSettings(ctx) // Ready reports the outcome.
+			_ = g.CheckSettings(ctx) // Ready reports the outcome.
 			return
 		}
 		for role, hash := range now.Credentials {

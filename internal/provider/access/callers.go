@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file says whose a bearer token is.
 //
@@ -7,6 +7,7 @@ package provider
 // therefore serves no credential. A flight can still be ended there by its end secret.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"hash/maphash"
@@ -19,6 +20,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -81,15 +83,15 @@ type seenToken struct {
 var tokenSeed = maphash.MakeSeed()
 
 // watchCallers keeps callers true to the local book until stop is called.
-func (p *Provider) watchCallers() (stop func()) {
-	forget := func(book.Event) { p.callers.Store(&callers{agreement: p.readAgreement()}) }
-	stops := []func(){p.book.Watch(settingsKey, forget), p.book.Watch(credentialPrefix, forget), p.book.Watch(operatorPrefix, forget)}
-	stops = append(stops, p.book.Watch(loginsKey, func(e book.Event) {
+func (g *Gate) watchCallers() (stop func()) {
+	forget := func(book.Event) { g.callers.Store(&callers{agreement: g.readAgreement()}) }
+	stops := []func(){g.book.Watch(settingsKey, forget), g.book.Watch(credentialPrefix, forget), g.book.Watch(operatorPrefix, forget)}
+	stops = append(stops, g.book.Watch(loginsKey, func(e book.Event) {
 		forget(e)
-		if logins, err := p.localLogins(); err == nil { // A login will meet the same error, and report it.
-			p.loginKeys.Only(logins.KeysURL)
+		if logins, err := g.localLogins(); err == nil { // A login will meet the same error, and report it.
+			g.loginKeys.Only(logins.KeysURL)
 		}
-	}), p.loginKeys.Close)
+	}), g.loginKeys.Close)
 	return func() {
 		for _, stop := range stops {
 			stop()
@@ -98,63 +100,63 @@ func (p *Provider) watchCallers() (stop func()) {
 }
 
 // Authenticate checks a bearer token.
-func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
-	if p.callers.Load().refusal != nil {
-		if err := p.CheckSettings(ctx); err != nil {
+func (g *Gate) Authenticate(ctx context.Context, token string) (Caller, error) {
+	if g.callers.Load().refusal != nil {
+		if err := g.CheckSettings(ctx); err != nil {
 			return Caller{}, err
 		}
 	}
 	// A made-up token is refused before the barrier, so that it costs the book nothing.
-	if _, seen := p.callers.Load().byHash.Load(maphash.String(tokenSeed, token)); !seen && !isLogin(token) {
-		if _, forged := p.credentialID(token); forged != nil { // Only a built-in credential may then be good.
-			if _, err := p.localCaller(token); err != nil {
+	if _, seen := g.callers.Load().byHash.Load(maphash.String(tokenSeed, token)); !seen && !isLogin(token) {
+		if _, forged := g.credentialID(token); forged != nil { // Only a built-in credential may then be good.
+			if _, err := g.localCaller(token); err != nil {
 				return Caller{}, err
 			}
 		}
 	}
-	if err := p.freshAccess(ctx); err != nil {
+	if err := g.freshAccess(ctx); err != nil {
 		return Caller{}, err
 	}
-	return p.localCaller(token)
+	return g.localCaller(token)
 }
 
 // AuthenticateMeanwhile is Authenticate for a read, which waits for the index's barrier anyway.
 // If this node already knows the token, it only begins the book's barrier, so that the two run
 // side by side. It then returns confirm: show the caller nothing until that has returned nil.
-func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
-	known := p.callers.Load()
-	seen, ok := p.remembered(known, token)
+func (g *Gate) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
+	known := g.callers.Load()
+	seen, ok := g.remembered(known, token)
 	if !ok || known.refusal != nil {
-		caller, err := p.Authenticate(ctx, token)
+		caller, err := g.Authenticate(ctx, token)
 		return caller, nil, err
 	}
-	wait := p.book.BeginBarrier()
+	wait := g.book.BeginBarrier()
 	return seen, func(ctx context.Context) error {
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
-			return unavailable(theBook, err)
+			return fail.Unavailable(fail.TheBook, err)
 		}
-		if err := p.settleAside(ctx); err != nil {
+		if err := g.settleAside(ctx); err != nil {
 			return err
 		}
-		caller, err := p.localCaller(token)
+		caller, err := g.localCaller(token)
 		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority || caller.ReadOnly != seen.ReadOnly) {
-			return failure(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")
+			return fail.New(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")
 		}
 		return err
 	}, nil
 }
 
 // localCaller says whose a token is according to the local book, which may be stale.
-func (p *Provider) localCaller(token string) (Caller, error) {
-	known := p.callers.Load()
-	if caller, ok := p.remembered(known, token); ok {
+func (g *Gate) localCaller(token string) (Caller, error) {
+	known := g.callers.Load()
+	if caller, ok := g.remembered(known, token); ok {
 		return caller, nil
 	}
-	caller, err := p.bearer(known.Credentials, token)
+	caller, err := g.bearer(known.Credentials, token)
 	if err != nil {
 		return Caller{}, err
 	}
-	operator, err := p.localOperator(caller.Operator)
+	operator, err := g.LocalOperator(caller.Operator)
 	if err != nil {
 		return Caller{}, err
 	}
@@ -167,10 +169,10 @@ func (p *Provider) localCaller(token string) (Caller, error) {
 	return caller, nil
 }
 
-func (p *Provider) remembered(known *callers, token string) (Caller, bool) {
+func (g *Gate) remembered(known *callers, token string) (Caller, bool) {
 	found, _ := known.byHash.Load(maphash.String(tokenSeed, token))
 	seen, ok := found.(*seenToken)
-	if !ok || seen.token != token || seen.caller.until != 0 && p.expiryTime() >= seen.caller.until {
+	if !ok || seen.token != token || seen.caller.until != 0 && g.expiryTime() >= seen.caller.until {
 		return Caller{}, false
 	}
 	return seen.caller, true
@@ -178,26 +180,26 @@ func (p *Provider) remembered(known *callers, token string) (Caller, bool) {
 
 // expiryTime is the time by which tokens expire, which is the latest that it can be.
 // The pool's stands still at a node that is cut off, so the node's own then counts too.
-func (p *Provider) expiryTime() int64 {
-	if p.log.Available() != nil {
-		return max(p.proposer.Latest(), p.clock().UnixMicro())
+func (g *Gate) expiryTime() int64 {
+	if g.log.Available() != nil {
+		return max(g.proposer.Latest(), g.clock().UnixMicro())
 	}
-	return p.proposer.Latest()
+	return g.proposer.Latest()
 }
 
 // expired returns the refusal of a token that was judged by an expiryTime, unless the node could not be sure of that time.
 // A second reading would not do, since expiryTime falls back when a doubt ends.
-func (p *Provider) expired(judgedBy int64, refusal error) error {
-	if err := p.log.Available(); err != nil {
-		return unavailable(thePool, err)
+func (g *Gate) expired(judgedBy int64, refusal error) error {
+	if err := g.log.Available(); err != nil {
+		return fail.Unavailable(fail.ThePool, err)
 	}
-	if judgedBy > p.now()+index.ClockLead {
-		return failure(http.StatusServiceUnavailable, "no_majority", "the pool's time is in doubt, so this node cannot tell whether the credential has expired; try again")
+	if judgedBy > g.proposer.Time()+index.ClockLead {
+		return fail.New(http.StatusServiceUnavailable, "no_majority", "the pool's time is in doubt, so this node cannot tell whether the credential has expired; try again")
 	}
 	return refusal
 }
 
-func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, error) {
+func (g *Gate) bearer(builtIn map[string]string, token string) (Caller, error) {
 	hash := hashText(sha256.Sum256([]byte(token)))
 	for role, caller := range builtInCallers {
 		if builtIn[role] == hash {
@@ -205,20 +207,49 @@ func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, erro
 		}
 	}
 	if isLogin(token) {
-		return p.login(token)
+		return g.login(token)
 	}
-	id, err := p.credentialID(token)
+	id, err := g.credentialID(token)
 	if err != nil {
 		return Caller{}, err
 	}
-	caller, err := p.holder(id)
-	if latest := p.expiryTime(); caller.until != 0 && latest >= caller.until {
+	caller, err := g.holder(id)
+	if latest := g.expiryTime(); caller.until != 0 && latest >= caller.until {
 		at := time.UnixMicro(caller.until).UTC().Format(time.RFC3339)
-		return Caller{}, p.expired(latest, failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", at))
+		return Caller{}, g.expired(latest, fail.New(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", at))
 	}
 	return caller, err
 }
 
-func unauthorized() *Error {
-	return failure(http.StatusUnauthorized, "unauthorized", "the credential is unknown here or has been revoked")
+func unauthorized() *fail.Error {
+	return fail.New(http.StatusUnauthorized, "unauthorized", "the credential is unknown here or has been revoked")
+}
+
+// As returns the caller with which a provider reads one of its operators' flights.
+func (c Caller) As(operator string) (Caller, error) {
+	return Caller{Operator: operator}, cmp.Or(c.MustBeProvider(), checkOperator(operator))
+}
+
+// IsRevoked reports whether a fresh book lacks a credential that was good. One that has only expired is not revoked.
+func (g *Gate) IsRevoked(ctx context.Context, token string) (bool, error) {
+	if isLogin(token) { // Only its issuer can revoke a login.
+		return false, nil
+	}
+	if err := g.logs.FreshBook(ctx); err != nil {
+		return true, err
+	}
+	if _, err := g.localCaller(token); err == nil {
+		return false, nil
+	}
+	id, _, _ := strings.Cut(token, ".")
+	issued, _, err := g.issued(id)
+	return issued == nil, err
+}
+
+// MustHaveCustody refuses a caller that may not watch the flights in custody.
+func (c Caller) MustHaveCustody() error {
+	if !c.Provider && !c.Custody {
+		return fail.Forbidden("this needs a credential for custody, or the provider's own")
+	}
+	return nil
 }

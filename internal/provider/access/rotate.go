@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file replaces a built-in credential at every node, present and future.
 //
@@ -20,6 +20,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -51,42 +52,42 @@ func rotationMessage(pool, provider string, r client.Rotation) []byte {
 }
 
 // Rotate replaces a built-in credential. from says where the request came from.
-func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) error {
+func (g *Gate) Rotate(ctx context.Context, r client.Rotation, from string) error {
 	if _, known := builtInCallers[r.Role]; !known {
-		return invalid("role", "must be provider, operator or emergency")
+		return fail.Invalid("role", "must be provider, operator or emergency")
 	}
-	if err := p.FreshLogs(ctx); err != nil {
+	if err := g.logs.FreshLogs(ctx); err != nil {
 		return err
 	}
-	pact := p.index.Charter()
-	if self := pact.Provider(p.id); self == nil || !ed25519.Verify(self.Key, rotationMessage(pact.Pool, p.id, r), r.Signature) {
-		return failure(http.StatusUnauthorized, "unauthorized", "signature: is not by the key that the charter lists for %s", p.id)
+	pact := g.index.Charter()
+	if self := pact.Provider(g.id); self == nil || !ed25519.Verify(self.Key, rotationMessage(pact.Pool, g.id, r), r.Signature) {
+		return fail.New(http.StatusUnauthorized, "unauthorized", "signature: is not by the key that the charter lists for %s", g.id)
 	}
-	puts := []book.Put{p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
+	puts := []book.Put{g.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
 	operator := builtInCallers[r.Role].Operator
-	if p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
-		puts = append(puts, orderReseal(operator)...)
+	if g.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
+		puts = append(puts, g.seals.Order(operator)...)
 	}
-	err := p.changeSettings(ctx, func(s *settings) error {
+	err := g.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {
-			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
+			return fail.New(http.StatusGone, "gone", "a later rotation has replaced this credential")
 		}
 		// A late try would replace a later rotation's credential by one that nobody has kept.
-		next, err := p.NextStamp(ctx)
+		next, err := g.logs.NextStamp(ctx)
 		if err != nil {
 			return err
 		}
 		if s.Stamp != 0 && s.Stamp <= next { // A higher one is from an index whose lineage has been lost.
-			err = p.proposer.GuardRecord(ctx, s.Stamp, index.UndoesRefusal)
+			err = g.proposer.GuardRecord(ctx, s.Stamp, index.UndoesRefusal)
 		}
 		s.replace(r.Role, r.Hash)
 		s.Stamp = next
-		return Explain(err)
+		return fail.Explain(err)
 	}, puts...)
 	if err != nil {
 		return err
 	}
-	return p.resealSoon(ctx, operator)
+	return g.seals.Finish(ctx, operator)
 }
 
 func (s *settings) replace(role, hash string) {
@@ -97,12 +98,12 @@ func (s *settings) replace(role, hash string) {
 }
 
 // changeSettings edits the agreed settings, and writes more records with them.
-func (p *Provider) changeSettings(ctx context.Context, edit func(*settings) error, more ...book.Put) error {
-	if err := p.FreshBook(ctx); err != nil {
+func (g *Gate) changeSettings(ctx context.Context, edit func(*settings) error, more ...book.Put) error {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
-	return p.RetryBook(ctx, func() (book.Txn, error) {
-		now := p.callers.Load()
+	return g.logs.RetryBook(ctx, func() (book.Txn, error) {
+		now := g.callers.Load()
 		if now.stored == nil {
 			return book.Txn{}, errUnagreed
 		}

@@ -1,4 +1,4 @@
-package provider_test
+package access_test
 
 import (
 	"bytes"
@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/records"
 )
 
 func TestBuiltInCredentials(t *testing.T) {
@@ -42,17 +44,17 @@ func TestIssueAndRevoke(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
 		stale.BookLog.Lag(true)
-		want := provider.Credential{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority}
+		want := access.Credential{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority}
 		w.fails(403, errorOf(a.Issue(w.ctx(), emergency, want)))
 		w.fails(403, errorOf(w.Node("bravo-1").Issue(w.ctx(), admin, want)))
-		w.fails(403, errorOf(a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", MaxPriority: 101})))
-		w.fails(400, errorOf(a.Issue(w.ctx(), admin, provider.Credential{Operator: "@provider"})))
+		w.fails(403, errorOf(a.Issue(w.ctx(), admin, access.Credential{Operator: "acme", MaxPriority: 101})))
+		w.fails(400, errorOf(a.Issue(w.ctx(), admin, access.Credential{Operator: "@provider"})))
 		issued, err := a.Issue(w.ctx(), admin, want)
 		require.NoError(w, err)
 
 		caller, err := stale.Authenticate(w.ctx(), issued.Token)
 		require.NoError(w, err)
-		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority, Limits: provider.DefaultLimits}, caller)
+		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority, Limits: access.DefaultLimits}, caller)
 		w.fails(401, errorOf(w.Node("bravo-1").Authenticate(w.ctx(), issued.Token)))
 		require.NoError(w, a.Book.Scan(book.Range{}, func(_ string, value []byte) bool {
 			require.False(w, bytes.Contains(value, []byte(issued.Token)))
@@ -73,7 +75,7 @@ func TestIssueAndRevoke(t *testing.T) {
 func TestARevocationNeedsNoPoolAndRivalsSeeNothingOfIt(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		require.NoError(w, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
 		stale.BookLog.Lag(true)
@@ -88,8 +90,8 @@ func TestARevocationNeedsNoPoolAndRivalsSeeNothingOfIt(t *testing.T) {
 func TestCredentialsArePaged(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, live := w.Node("alpha-1"), map[string]bool{}
-		for i := range provider.PageSize + 3 {
-			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		for i := range records.PageSize + 3 {
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 			require.NoError(w, err)
 			if i == 0 {
 				require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
@@ -97,9 +99,9 @@ func TestCredentialsArePaged(t *testing.T) {
 				live[issued.ID] = true
 			}
 		}
-		first, next, err := a.Provider.Credentials(w.ctx(), admin, "")
+		first, next, err := a.Access.Credentials(w.ctx(), admin, "")
 		require.NoError(w, err)
-		rest, next, err := a.Provider.Credentials(w.ctx(), admin, next)
+		rest, next, err := a.Access.Credentials(w.ctx(), admin, next)
 		require.NoError(w, err)
 		require.Empty(w, next)
 		require.Len(w, rest, 2)
@@ -115,12 +117,12 @@ func TestRevocationsDoNotHoldUpAnotherOperatorsCredential(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("alpha-2")
 		b.BookLog.Intercept(func([]byte) providertest.Fate {
-			old, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "old"})
+			old, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "old"})
 			require.NoError(w, err)
 			require.NoError(w, a.Revoke(w.ctx(), admin, old.ID))
 			return providertest.Deliver
 		})
-		require.NoError(w, errorOf(b.Issue(w.ctx(), admin, provider.Credential{Operator: "new"})))
+		require.NoError(w, errorOf(b.Issue(w.ctx(), admin, access.Credential{Operator: "new"})))
 	})
 }
 
@@ -129,17 +131,17 @@ func TestARevocationAtANodeThatLagsFencesALateIssue(t *testing.T) {
 		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
 		late := attempts.WithOrigin(w.ctx(), attempts.Origin{Basis: a.Index.Seq(), Stated: true})
 		stale.BookLog.Lag(true)
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
 		require.NoError(w, err)
 		require.NoError(w, stale.Revoke(w.ctx(), admin, issued.ID))
-		w.fails(425, errorOf(a.Issue(late, admin, provider.Credential{Operator: "acme"})))
+		w.fails(425, errorOf(a.Issue(late, admin, access.Credential{Operator: "acme"})))
 	})
 }
 
 func TestACutOffNodeWithAWrongClockCallsNoCredentialExpired(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", Expires: time.Now().Add(time.Hour)})
+		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme", Expires: time.Now().Add(time.Hour)})
 		require.NoError(t, err)
 		a.IndexLog.Cut(true)
 		a.SetClock(24 * time.Hour)

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file keeps a request to issue a credential, if it was held up on its way,
 // from giving an operator a credential after one of that operator's was revoked.
@@ -10,6 +10,7 @@ import (
 	"errors"
 
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -28,47 +29,64 @@ func noteRevocation(operator string) book.Put {
 }
 
 // stampedRevocation returns the local record of an operator's latest revocation, once that has its stamp.
-func (p *Provider) stampedRevocation(ctx context.Context, key string) (record []byte, stamp uint64, err error) {
+func (g *Gate) stampedRevocation(ctx context.Context, key string) (record []byte, stamp uint64, err error) {
 	for {
-		record, _, err = p.book.Get(key)
+		record, _, err = g.book.Get(key)
 		switch {
 		case err != nil:
-			return nil, 0, unavailable(theBook, err)
+			return nil, 0, fail.Unavailable(fail.TheBook, err)
 		case len(record) == 0:
 			return nil, 0, nil
 		case len(record) == revocationNonceBytes+8:
 			return record, binary.BigEndian.Uint64(record[revocationNonceBytes:]), nil
 		}
-		stamp, err = p.NextStamp(ctx)
+		stamp, err = g.logs.NextStamp(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
 		stamped := book.Put{Key: key, Value: binary.BigEndian.AppendUint64(record, stamp)}
-		err = p.WriteBook(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{stamped}, Urgent: true})
+		err = g.logs.WriteBook(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{stamped}, Urgent: true})
 		if err != nil && !errors.Is(err, book.ErrCondition) {
-			return nil, 0, unavailable(theBook, err)
+			return nil, 0, fail.Unavailable(fail.TheBook, err)
 		}
 	}
 }
 
 // putUnlessRevokedSince saves a credential, unless one of its operator's has been revoked since its request was sent.
-func (p *Provider) putUnlessRevokedSince(ctx context.Context, operator string, credential book.Put) error {
+func (g *Gate) putUnlessRevokedSince(ctx context.Context, operator string, credential book.Put) error {
 	key := revokedPrefix + operator
-	return p.RetryBook(ctx, func() (book.Txn, error) {
-		seen, stamp, err := p.stampedRevocation(ctx, key)
+	return g.logs.RetryBook(ctx, func() (book.Txn, error) {
+		seen, stamp, err := g.stampedRevocation(ctx, key)
 		if err != nil {
 			return book.Txn{}, err
 		}
-		next, err := p.NextStamp(ctx)
+		next, err := g.logs.NextStamp(ctx)
 		if err != nil {
 			return book.Txn{}, err
 		}
 		undoes := index.UndoesNothing
 		if stamp > next { // It is from an index whose lineage has been lost.
 			stamp = 0
-		} else if stamp > p.index.Floor() {
+		} else if stamp > g.index.Floor() {
 			undoes = index.UndoesRefusal
 		}
-		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, Explain(p.proposer.GuardRecord(ctx, stamp, undoes))
+		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, fail.Explain(g.proposer.GuardRecord(ctx, stamp, undoes))
+	})
+}
+
+// revokedSincePrefix and the id of a credential of v0.4.0 or earlier say that a later release revoked it.
+const revokedSincePrefix = "v1n"
+
+// owedSeals returns the operators that may have held a revoked credential, if nothing
+// replaced what it could read: those that have had one revoked, and still have a flight with no seal.
+func (g *Gate) owedSeals(ctx context.Context, id string) (operators []string, _ error) {
+	if _, since, err := g.book.Get(revokedSincePrefix + id); err != nil {
+		return nil, fail.Unavailable(fail.TheBook, err)
+	} else if since || g.secret.IssuedTo(id, "") {
+		return nil, nil
+	}
+	return g.seals.Missing(ctx, func(operator string) (bool, error) {
+		_, revoked, err := g.book.Get(revokedPrefix + operator)
+		return revoked, err
 	})
 }

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file records whatever hands out a provider's book or changes who can read it:
 // a backup, a restore, a new node, a new built-in credential. Each is saved in the
@@ -27,52 +27,52 @@ const (
 )
 
 // event returns an event's record. Only the first with its kind and name is kept.
-func (p *Provider) event(kind, name, what string) book.Put {
-	value, _ := json.Marshal(client.ProviderEvent{Time: time.UnixMicro(p.now()).UTC(), Kind: kind, Node: p.node, What: what})
+func (g *Gate) event(kind, name, what string) book.Put {
+	value, _ := json.Marshal(client.ProviderEvent{Time: time.UnixMicro(g.proposer.Time()).UTC(), Kind: kind, Node: g.node, What: what})
 	return book.Put{Key: eventPrefix + kind + "\x00" + name, Value: value, IfAbsent: true}
 }
 
 // followEvents logs events and notes new nodes, until ctx ends and stop has been called.
-func (p *Provider) followEvents(ctx context.Context) (stop func()) {
-	p.duties.Every(ctx, nodesInterval, func() {
+func (g *Gate) followEvents(ctx context.Context) (stop func()) {
+	g.duties.Every(ctx, nodesInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
-		_ = p.noteNodes(ctx) // The next turn tries again.
+		_ = g.noteNodes(ctx) // The next turn tries again.
 	})
-	return p.book.Watch(eventPrefix, func(change book.Event) {
+	return g.book.Watch(eventPrefix, func(change book.Event) {
 		var e client.ProviderEvent
-		if json.Unmarshal(change.Value, &e) == nil && p.clock().Sub(e.Time) < newsworthy {
-			p.logger.Info("access to the book", "kind", e.Kind, "what", e.What, "noted_by", e.Node)
+		if json.Unmarshal(change.Value, &e) == nil && g.clock().Sub(e.Time) < newsworthy {
+			g.logger.Info("access to the book", "kind", e.Kind, "what", e.What, "noted_by", e.Node)
 		}
 	})
 }
 
 // noteNodes records each of the provider's nodes that the charter lists. A new key makes a new node.
-func (p *Provider) noteNodes(ctx context.Context) error {
-	self := p.index.Charter().Provider(p.id)
-	if ready := p.Ready() == nil; self == nil || !ready {
+func (g *Gate) noteNodes(ctx context.Context) error {
+	self := g.index.Charter().Provider(g.id)
+	if ready := g.logs.Writable() == nil && g.Unsettled() == nil; self == nil || !ready {
 		return nil
 	}
 	var txn book.Txn
 	for _, node := range self.Nodes {
-		put := p.event(client.EventNode, node.Name+"\x00"+string(node.Key), fmt.Sprintf("%s at %s, with key %x", node.Name, node.PeerAddr, node.Key[:8]))
-		if _, noted, _ := p.book.Get(put.Key); !noted {
+		put := g.event(client.EventNode, node.Name+"\x00"+string(node.Key), fmt.Sprintf("%s at %s, with key %x", node.Name, node.PeerAddr, node.Key[:8]))
+		if _, noted, _ := g.book.Get(put.Key); !noted {
 			txn.Puts = append(txn.Puts, put)
 		}
 	}
 	if len(txn.Puts) == 0 {
 		return nil
 	}
-	return p.book.Do(ctx, txn)
+	return g.book.Do(ctx, txn)
 }
 
 // Events returns the latest events of each kind in the local book, newest first.
-func (p *Provider) Events(c Caller) ([]client.ProviderEvent, error) {
-	if err := c.mustBeProvider(); err != nil {
+func (g *Gate) Events(c Caller) ([]client.ProviderEvent, error) {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	var all, shown []client.ProviderEvent
-	err := p.book.Scan(book.Prefix(eventPrefix), func(_ string, value []byte) bool {
+	err := g.book.Scan(book.Prefix(eventPrefix), func(_ string, value []byte) bool {
 		var e client.ProviderEvent
 		if json.Unmarshal(value, &e) == nil {
 			all = append(all, e)

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file issues and revokes operators' credentials. A token is its id and an HMAC of
 // that id, so the book need hold only the id and its rights.
@@ -16,13 +16,13 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
+	"github.com/airpact/airpact/internal/provider/records"
 )
 
 const (
 	// MaxNameBytes limits a flight's id and an operator's name.
 	MaxNameBytes = 128
-	// PageSize is the most flights or credentials in one page.
-	PageSize = 500
 
 	// credentialPrefix ends in the records' format version. A revoked credential
 	// keeps an empty record, so that its revocation can be repeated.
@@ -33,36 +33,36 @@ const (
 type Credential = client.Credential
 
 // credentialID returns the id in a token that this provider made.
-func (p *Provider) credentialID(token string) (string, error) {
+func (g *Gate) credentialID(token string) (string, error) {
 	id, _, _ := strings.Cut(token, ".")
-	if subtle.ConstantTimeCompare([]byte(token), []byte(p.secret.Token(id))) != 1 {
+	if subtle.ConstantTimeCompare([]byte(token), []byte(g.secret.Token(id))) != 1 {
 		return "", unauthorized()
 	}
 	return id, nil
 }
 
 // issued returns a credential and its record from the local book, which may be stale. One that is unknown or revoked is nil.
-func (p *Provider) issued(id string) (c *Credential, record []byte, err error) {
-	record, _, err = p.book.Get(credentialPrefix + id)
+func (g *Gate) issued(id string) (c *Credential, record []byte, err error) {
+	record, _, err = g.book.Get(credentialPrefix + id)
 	if err == nil && len(record) > 0 {
 		err = json.Unmarshal(record, &c)
 	}
 	if err != nil {
-		return nil, nil, unavailable(theBook, err)
+		return nil, nil, fail.Unavailable(fail.TheBook, err)
 	}
 	return c, record, nil
 }
 
 // holder looks in the local book.
-func (p *Provider) holder(id string) (Caller, error) {
-	c, _, err := p.issued(id)
+func (g *Gate) holder(id string) (Caller, error) {
+	c, _, err := g.issued(id)
 	switch {
 	case err != nil:
 		return Caller{}, err
 	case c == nil:
 		return Caller{}, unauthorized()
 	case c.Unconfirmed:
-		return Caller{}, failure(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
+		return Caller{}, fail.New(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
 	}
 	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody}
 	if !c.Expires.IsZero() {
@@ -73,66 +73,66 @@ func (p *Provider) holder(id string) (Caller, error) {
 
 // Issue makes a credential like want, with its own ID, Issued and Token.
 // Credentials of one operator share its flights.
-func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Credential, error) {
-	if err := c.mustBeProvider(); err != nil {
+func (g *Gate) Issue(ctx context.Context, c Caller, want Credential) (*Credential, error) {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, err
 	}
 	if err := CheckName("operator", want.Operator); err != nil {
 		return nil, err
 	}
 	if want.Operator == "." || want.Operator == ".." {
-		return nil, invalid("operator", `must not be "." or "..", which clients remove from an address`)
+		return nil, fail.Invalid("operator", `must not be "." or "..", which clients remove from an address`)
 	}
-	if err := p.Fresh(ctx); err != nil {
+	if err := g.logs.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	if !want.Expires.IsZero() && (want.Expires.UnixMicro() <= p.now() || want.Expires.Year() > 9999) {
-		return nil, invalid("expires", "must be in the future")
+	if !want.Expires.IsZero() && (want.Expires.UnixMicro() <= g.proposer.Time() || want.Expires.Year() > 9999) {
+		return nil, fail.Invalid("expires", "must be in the future")
 	}
-	if err := p.checkRights("", want.MaxPriority, want.Authority); err != nil {
+	if err := g.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
 	}
-	want.ID, want.Issued = p.secret.NewCredentialID(want.Operator), time.UnixMicro(p.now()).UTC()
+	want.ID, want.Issued = g.secret.NewCredentialID(want.Operator), time.UnixMicro(g.proposer.Time()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
-	if err := p.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
+	if err := g.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
 	}
-	want.Token = p.secret.Token(want.ID)
+	want.Token = g.secret.Token(want.ID)
 	return &want, nil
 }
 
 // checkRights refuses what the charter does not let this provider give. Its errors name fields that start with prefix.
-func (p *Provider) checkRights(prefix string, maxPriority int, authority string) error {
-	pact := p.index.Charter()
-	switch self, a := pact.Provider(p.id), pact.Authority(authority); {
+func (g *Gate) checkRights(prefix string, maxPriority int, authority string) error {
+	pact := g.index.Charter()
+	switch self, a := pact.Provider(g.id), pact.Authority(authority); {
 	case maxPriority < 0:
-		return invalid(prefix+"max_priority", "must not be negative")
+		return fail.Invalid(prefix+"max_priority", "must not be negative")
 	case self == nil || maxPriority > self.MaxPriority:
-		return forbidden("%smax_priority: the charter does not let this provider use priority %d", prefix, maxPriority)
-	case authority != "" && (a == nil || a.Provider != p.id):
-		return forbidden("%sauthority: the charter names no such authority for this provider", prefix)
+		return fail.Forbidden("%smax_priority: the charter does not let this provider use priority %d", prefix, maxPriority)
+	case authority != "" && (a == nil || a.Provider != g.id):
+		return fail.Forbidden("%sauthority: the charter names no such authority for this provider", prefix)
 	}
 	return nil
 }
 
 // Revoke withdraws an issued credential. Its operator's flights stay, with new passes and end secrets.
 // That holds too for one that the book has lost.
-func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
-	if err := c.mustBeProvider(); err != nil {
+func (g *Gate) Revoke(ctx context.Context, c Caller, id string) error {
+	if err := c.MustBeProvider(); err != nil {
 		return err
 	}
 	if err := CheckName("id", id); err != nil {
 		return err
 	}
-	if err := p.FreshBook(ctx); err != nil {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
 	key := credentialPrefix + id
-	record, found, err := p.book.Get(key)
+	record, found, err := g.book.Get(key)
 	if err != nil {
-		return unavailable(theBook, err)
-	} else if !found && !p.secret.IssuedTo(id, "") {
-		return notFound("credential")
+		return fail.Unavailable(fail.TheBook, err)
+	} else if !found && !g.secret.IssuedTo(id, "") {
+		return fail.NotFound("credential")
 	}
 	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
 	var (
@@ -140,51 +140,51 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		awaited []string
 	)
 	reseal := func(operator string) {
-		txn.Puts, awaited = append(txn.Puts, orderReseal(operator)...), []string{operator}
+		txn.Puts, awaited = append(txn.Puts, g.seals.Order(operator)...), []string{operator}
 	}
 	switch {
 	case !found:
-		reseal(lostCredential + id)
+		reseal(LostCredential + id)
 	case json.Unmarshal(record, &holder) != nil: // This is a repeat, and the book no longer says whose the credential was.
-		if awaited, err = p.pendingReseals(); err != nil {
-			return unavailable(theBook, err)
+		if awaited, err = g.seals.Pending(); err != nil {
+			return fail.Unavailable(fail.TheBook, err)
 		}
-		owed, err := p.owedSeals(ctx, id)
+		owed, err := g.owedSeals(ctx, id)
 		if err != nil {
 			return err
 		}
 		for _, operator := range owed {
 			if !slices.Contains(awaited, operator) {
-				txn.Puts, awaited = append(txn.Puts, orderReseal(operator)...), append(awaited, operator)
+				txn.Puts, awaited = append(txn.Puts, g.seals.Order(operator)...), append(awaited, operator)
 			}
 		}
 	default:
 		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
-		if !p.secret.IssuedTo(id, "") {
+		if !g.secret.IssuedTo(id, "") {
 			txn.Puts = append(txn.Puts, book.Put{Key: revokedSincePrefix + id, Value: []byte{}})
 		}
 		if !holder.ReadOnly {
 			reseal(holder.Operator)
 		}
 	}
-	if err := p.WriteBook(ctx, txn); err != nil {
+	if err := g.logs.WriteBook(ctx, txn); err != nil {
 		return err
 	}
-	return p.resealSoon(ctx, awaited...)
+	return g.seals.Finish(ctx, awaited...)
 }
 
 // Confirm puts in force a credential that came from a backup. It never undoes a revocation.
-func (p *Provider) Confirm(ctx context.Context, c Caller, id string) error {
-	if err := cmp.Or(c.mustBeProvider(), CheckName("id", id)); err != nil {
+func (g *Gate) Confirm(ctx context.Context, c Caller, id string) error {
+	if err := cmp.Or(c.MustBeProvider(), CheckName("id", id)); err != nil {
 		return err
 	}
-	if err := p.FreshBook(ctx); err != nil {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return err
 	}
-	return p.RetryBook(ctx, func() (book.Txn, error) {
-		issued, record, err := p.issued(id)
+	return g.logs.RetryBook(ctx, func() (book.Txn, error) {
+		issued, record, err := g.issued(id)
 		if issued == nil {
-			return book.Txn{}, cmp.Or[error](err, notFound("credential"))
+			return book.Txn{}, cmp.Or[error](err, fail.NotFound("credential"))
 		}
 		key := credentialPrefix + id
 		value, err := edited(record, func(c *Credential) { c.Unconfirmed = false })
@@ -193,15 +193,15 @@ func (p *Provider) Confirm(ctx context.Context, c Caller, id string) error {
 }
 
 // Credentials returns one page of issued credentials, and the next page's name if there is one.
-func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list []Credential, next string, err error) {
-	if err := c.mustBeProvider(); err != nil {
+func (g *Gate) Credentials(ctx context.Context, c Caller, page string) (list []Credential, next string, err error) {
+	if err := c.MustBeProvider(); err != nil {
 		return nil, "", err
 	}
-	if err := p.FreshBook(ctx); err != nil {
+	if err := g.logs.FreshBook(ctx); err != nil {
 		return nil, "", err
 	}
 	var damage error
-	err = p.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(_ string, value []byte) bool {
+	err = g.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(_ string, value []byte) bool {
 		if len(value) == 0 {
 			return true
 		}
@@ -209,22 +209,23 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 		if damage = json.Unmarshal(value, &issued); damage != nil {
 			return false
 		}
-		if len(list) == PageSize {
-			next = list[PageSize-1].ID
+		if len(list) == records.PageSize {
+			next = list[records.PageSize-1].ID
 			return false
 		}
 		list = append(list, issued)
 		return true
 	})
 	if err := errors.Join(err, damage); err != nil {
-		return nil, "", unavailable(theBook, err)
+		return nil, "", fail.Unavailable(fail.TheBook, err)
 	}
 	return list, next, nil
 }
 
-func (c Caller) mustBeProvider() error {
+// MustBeProvider refuses any caller but the provider's own credential.
+func (c Caller) MustBeProvider() error {
 	if !c.Provider {
-		return forbidden("this needs the provider's own credential")
+		return fail.Forbidden("this needs the provider's own credential")
 	}
 	return nil
 }
@@ -232,7 +233,7 @@ func (c Caller) mustBeProvider() error {
 // CheckName accepts 1 to MaxNameBytes of the characters that RFC 3986 calls unreserved.
 func CheckName(field, name string) error {
 	if name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, isUnsafe) {
-		return invalid(field, "must be 1 to %d of the characters A-Z a-z 0-9 - . _ ~", MaxNameBytes)
+		return fail.Invalid(field, "must be 1 to %d of the characters A-Z a-z 0-9 - . _ ~", MaxNameBytes)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package provider
+package access
 
 // This file lets a provider's administrator be heard while its book has stopped.
 //
@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/airpact/airpact/internal/provider/fail"
 )
 
 const (
@@ -44,18 +46,18 @@ func NewKeyProof(pool, provider string, now time.Time, keys ...ed25519.PrivateKe
 //
 // This node's charter may list a key that has been replaced, and on slow links a request has no time for a barrier
 // besides its handler's. So a proof comes with confirm: call that after the handler's barrier, and before acting on the call.
-func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof string) (_ Caller, confirm func(context.Context) error, _ error) {
-	caller, refusal := p.Authenticate(ctx, token)
-	if refusal == nil || proof == "" || p.book.Available() == nil {
+func (g *Gate) AuthenticateWithoutBook(ctx context.Context, token, proof string) (_ Caller, confirm func(context.Context) error, _ error) {
+	caller, refusal := g.Authenticate(ctx, token)
+	if refusal == nil || proof == "" || g.book.Available() == nil {
 		return caller, nil, refusal
 	}
 	confirm = func(context.Context) error {
-		if !p.provesKey(proof) {
+		if !g.provesKey(proof) {
 			return refusal
 		}
 		return nil
 	}
-	if !p.provesKey(proof) && p.log.Barrier(ctx) != nil { // The key may be newer than this node's charter.
+	if !g.provesKey(proof) && g.log.Barrier(ctx) != nil { // The key may be newer than this node's charter.
 		return Caller{}, nil, refusal
 	}
 	if err := confirm(ctx); err != nil {
@@ -66,29 +68,29 @@ func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof str
 
 // AuthenticateForRestore takes only a proof of the provider's key. A new book has the credentials of
 // the folder from which its nodes started, which may have been replaced since, and the restore retires them all.
-func (p *Provider) AuthenticateForRestore(ctx context.Context, proof string) (Caller, error) {
-	refusal := failure(http.StatusUnauthorized, "unauthorized", "a restore needs a proof of the key that the charter lists for the provider, which 'airpact restore' makes from provider.key")
+func (g *Gate) AuthenticateForRestore(ctx context.Context, proof string) (Caller, error) {
+	refusal := fail.New(http.StatusUnauthorized, "unauthorized", "a restore needs a proof of the key that the charter lists for the provider, which 'airpact restore' makes from provider.key")
 	if proof == "" {
 		return Caller{}, refusal
 	}
-	if err := p.log.Barrier(ctx); err != nil { // The key may have been replaced.
-		return Caller{}, unavailable(thePool, err)
+	if err := g.log.Barrier(ctx); err != nil { // The key may have been replaced.
+		return Caller{}, fail.Unavailable(fail.ThePool, err)
 	}
-	if !p.provesKey(proof) {
+	if !g.provesKey(proof) {
 		return Caller{}, refusal
 	}
-	return builtInCallers["provider"], p.CheckSettings(ctx)
+	return builtInCallers["provider"], g.CheckSettings(ctx)
 }
 
-func (p *Provider) provesKey(proof string) bool {
-	parts, pact := strings.SplitN(proof, ".", 1+keyProofKeys), p.index.Charter()
+func (g *Gate) provesKey(proof string) bool {
+	parts, pact := strings.SplitN(proof, ".", 1+keyProofKeys), g.index.Charter()
 	until, err := strconv.ParseInt(parts[0], 10, 64)
-	self := pact.Provider(p.id)
-	if err != nil || self == nil || until < time.UnixMicro(p.index.Present()).Unix() {
+	self := pact.Provider(g.id)
+	if err != nil || self == nil || until < time.UnixMicro(g.index.Present()).Unix() {
 		return false
 	}
 	return slices.ContainsFunc(parts[1:], func(text string) bool {
 		signature, err := base64.RawURLEncoding.DecodeString(text)
-		return err == nil && ed25519.Verify(self.Key, keyProofMessage(pact.Pool, p.id, until), signature)
+		return err == nil && ed25519.Verify(self.Key, keyProofMessage(pact.Pool, g.id, until), signature)
 	})
 }
