@@ -1,5 +1,7 @@
 # Judging a pool from outside
 
+Its rule for drones has been replaced: see [Judging drones from outside](judging-drones.md).
+
 ## The problem
 
 A 60 s peak run makes about 1.2 million queries, and a hub's answer is about 30 kB. Every one must be judged, on the machine that makes the load, and under faults many writes have no known outcome. Porcupine over the whole index was never tried: its state would be the whole sky.
