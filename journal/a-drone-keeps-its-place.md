@@ -56,6 +56,8 @@ The rule came with a model: a row of cells, two drones, late, lost, tied and rep
 
 A 50 m cylinder cannot be centred to 100 m, so rivals see a position outside the plan to 10 m. The share that is refused will grow with the density of traffic.
 
+In seven minutes of `airpact bench deliveries --scale 0.002 --nodes 1`, all 78 orders were cleared, which is 668 an hour. No activation was refused, and none of 14,897 reports from the air was called astray. Only 13 drones had landed by then, so the hub was not yet full.
+
 A logged report costs each node more, since it copies volumes and moves them in an index: 26 µs against 8 µs in one run each of `BenchmarkSightings`, on a busy machine. The live code is about 1,370 lines. About 1,310 lines of the old rules remain in `editions_*.go`, for replay alone, with a few hooks in the survey.
 
 ## Can the tests fail?
