@@ -31,7 +31,7 @@ func newGoverned(t *testing.T) *governed {
 		}
 	}))
 	t.Cleanup(server.Close)
-	p, err := pool.Create(pool.Options{Dir: t.TempDir(), Port: 7400, Regions: pool.Grid(3), Nodes: 1})
+	p, err := pool.Create(pool.Options{Dir: t.TempDir(), Regions: pool.Grid(3), Nodes: 1})
 	require.NoError(t, err)
 	g.present = p.Charter
 	for _, listed := range p.Charter.Providers {

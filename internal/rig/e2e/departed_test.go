@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,14 @@ func TestAMajorityFreesTheSkyOfAProviderThatHasGone(t *testing.T) {
 	requireBlocks(t, aloft, rival)
 	load.awaitMore(t, []string{"skyledger", "corvid"})
 	requireAllBlock(t, load.finish(t), rival)
-	requireHealthy(t, p.Node("skyledger-1"), p.Node("corvid-1"))
+
+	// Two of three could not certify the removal, so the pool says that it needs a successor. All else is well.
+	for _, n := range []*pool.Node{p.Node("skyledger-1"), p.Node("corvid-1")} {
+		status := awaitNode(t, n, "is ready, and agrees with every provider", func(s *client.Status) bool {
+			disagrees := slices.ContainsFunc(s.Index.Peers, func(peer client.Peer) bool { return !peer.Agrees })
+			return s.Ready && !disagrees && s.Book.Waiting == ""
+		})
+		require.Contains(t, status.Index.Waiting, "a successor")
+		require.Empty(t, slices.Concat(status.Index.Alarms, status.Book.Alarms), n.Name)
+	}
 }
