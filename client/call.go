@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/balance"
 	"github.com/airpact/airpact/internal/base/compact"
 )
 
@@ -116,11 +117,9 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now, request.isStream, tried...)
 		var status int
-		if at.busy.Add(1) == 1 {
-			at.silentSince.Store(now.UnixNano())
-		}
+		at.Begin(now)
 		status, err = try(at)
-		at.busy.Add(-1)
+		at.End()
 		unknown := status >= http.StatusInternalServerError && (status != http.StatusServiceUnavailable || fromProxy(err)) || status == 0 && !neverSent(err)
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{
@@ -142,12 +141,11 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		if tried = append(tried, at); len(tried) == len(c.nodes) {
 			tried = nil
 		}
-		at.seated.Store(false)
-		at.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
+		at.Failed()
 		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
 			break
 		}
-		if status == http.StatusTooManyRequests && c.allShunned() {
+		if status == http.StatusTooManyRequests && balance.AllShunned(c.nodes) {
 			// Trying each node in turn, again and again, would keep them all overloaded.
 			backOff = min(max(2*backOff, firstPause, retryAfter(err)), longestBackOff)
 			if !sleep(ctx, backOff) {

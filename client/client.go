@@ -35,9 +35,7 @@ import (
 const (
 	defaultRetryFor = 30 * time.Second
 	// A node answers within 5 s, so one that takes longer is paused or cut off.
-	defaultAttemptTimeout = 6 * time.Second
-	// shunFor is how long a node that failed is tried only after the others.
-	shunFor                   = time.Second
+	defaultAttemptTimeout     = 6 * time.Second
 	defaultConnectionsPerNode = 1024
 )
 

@@ -173,8 +173,8 @@ func (s *Stream) connectTo(at *node) (int, error) {
 		return readAnswer(response, nil)
 	}
 	s.cursor = cmp.Or(s.cursor, response.Header.Get("Airpact-Cursor"))
-	at.streams.Add(1)
-	s.hangUp = func() { at.streams.Add(-1); cancel(nil); _ = response.Body.Close() }
+	at.AddStreams(1)
+	s.hangUp = func() { at.AddStreams(-1); cancel(nil); _ = response.Body.Close() }
 	s.blocks = &blocks{from: response.Body}
 	s.doubtNews()
 	return http.StatusOK, nil
