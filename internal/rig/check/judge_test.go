@@ -383,6 +383,14 @@ func TestPlantedFaults(t *testing.T) {
 				right, wrong := judged(false), judged(true)
 				require.True(t, right.OK(), "without the fault: %v", right)
 				require.Contains(t, slices.Collect(maps.Keys(wrong.Broken)), fault.rule, "%v", wrong)
+
+				for planted, want := range map[bool]*Report{false: right, true: wrong} {
+					s := newScript(planted)
+					resume := s.Postpone(1 << 30)
+					fault.write(s)
+					resume()
+					require.Equal(t, want.Broken, Judge(s.History(), s.options).Broken, "read after the run")
+				}
 			})
 		})
 	}

@@ -49,9 +49,12 @@ func NewRecorder() *Recorder { return &Recorder{paging: map[uint64][]*query{}} }
 
 // Record notes an exchange. It keeps no reference to the bodies.
 func (r *Recorder) Record(x Exchange) {
-	if x.Path == "/v1/query" && r.postponed.hold(x) {
-		return
+	if !r.hold(&x) {
+		r.read(x)
 	}
+}
+
+func (r *Recorder) read(x Exchange) {
 	if x.Path == "/v1/query" && x.Status == http.StatusOK && isCompact(x.Answer) {
 		r.recordCompactQueries(&x)
 		return
@@ -132,7 +135,7 @@ func (r *Recorder) History() *History {
 	r.paging = map[uint64][]*query{}
 	r.mu.Unlock()
 	var connections []*connection
-	for _, s := range streams { // first, since an event that is still being parsed may be noticed
+	for _, s := range streams {
 		connections = append(connections, s.snapshot())
 	}
 	r.mu.Lock()

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -93,17 +92,21 @@ func (b *answerBody) Close() error {
 type streamBody struct {
 	io.ReadCloser
 	stream *Stream
-	// pending is the start of an event, or nil. No stream keeps a buffer, since one long
-	// event would have thousands grow theirs at once.
-	pending *bytes.Buffer
 }
 
 func (b *streamBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	rest := p[:n]
-	if b.pending != nil {
-		b.pending.Write(rest)
-		rest = b.pending.Bytes()
+	if s := b.stream; n > 0 && !s.recorder.holdBytes(s, p[:n]) {
+		s.read(time.Now(), p[:n])
+	}
+	return n, err
+}
+
+// read takes the bytes that came at a time.
+func (s *Stream) read(at time.Time, rest []byte) {
+	if s.pending != nil {
+		s.pending.Write(rest)
+		rest = s.pending.Bytes()
 	}
 	for {
 		block, after, whole := bytes.Cut(rest, []byte("\n\n"))
@@ -127,32 +130,34 @@ func (b *streamBody) Read(p []byte) (int, error) {
 				}
 			}
 		}
-		b.stream.event(view(name), view(id), data, len(rest) > 0)
+		s.event(at, view(name), view(id), data)
 	}
 	switch {
-	case b.pending != nil && len(rest) == 0:
-		b.pending.Reset()
-		buffers.Put(b.pending)
-		b.pending = nil
-	case b.pending != nil:
-		b.pending.Next(b.pending.Len() - len(rest))
+	case s.pending != nil && len(rest) == 0:
+		s.pending.Reset()
+		buffers.Put(s.pending)
+		s.pending = nil
+	case s.pending != nil:
+		s.pending.Next(s.pending.Len() - len(rest))
 	case len(rest) > 0:
-		b.pending = buffers.Get().(*bytes.Buffer)
-		b.pending.Write(rest)
+		s.pending = buffers.Get().(*bytes.Buffer)
+		s.pending.Write(rest)
 	}
-	return n, err
 }
 
 // Stream records one connection to /v1/events.
 type Stream struct {
 	recorder *Recorder
+	number   int // its place in the recorder's list
+	// pending is the start of an event, or nil. No stream keeps a buffer, since one long
+	// event would have thousands grow theirs at once.
+	pending *bytes.Buffer
+
 	mu       sync.Mutex
 	data     connection // with no events
 	// blocks hold the events, in sizes that differ. Thousands of streams whose lists
 	// all doubled at the same event would stall the process that times the pool.
 	blocks [][]event
-	// parsing is read-held for each event whose place in blocks is yet to be filled.
-	parsing sync.RWMutex
 }
 
 // OpenStream notes that a stream's response headers have just arrived.
@@ -163,49 +168,29 @@ func (r *Recorder) OpenStream(who Caller, subscriptions, lastEventID string, _ t
 	s := &Stream{recorder: r, data: connection{Caller: who, Filter: subscriptions, After: hashCursor(lastEventID), Opened: micros(time.Now()) + 1}}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.streams = append(r.streams, s)
+	s.number, r.streams = len(r.streams), append(r.streams, s)
 	return s
 }
 
 // Event notes the stream's next event. A block with only an id moves the
 // stream's cursor, and is an event with no name.
-func (s *Stream) Event(name, id string, data []byte) { s.event(name, id, data, false) }
+func (s *Stream) Event(name, id string, data []byte) { s.event(time.Now(), name, id, data) }
 
-// parsers lets a reader that has fallen behind parse its events on several
-// processors. On one, it would be slower than the node that it is timing.
-var parsers = make(chan struct{}, 1+runtime.GOMAXPROCS(0)/2)
-
-func (s *Stream) event(name, id string, data []byte, behind bool) {
+func (s *Stream) event(at time.Time, name, id string, data []byte) {
 	s.recorder.scanForMarkers(s.data.Caller, "/v1/events", data)
-	e := event{Cursor: hashCursor(id), At: micros(time.Now()) + 1, Kind: eventCursor}
+	e := event{Cursor: hashCursor(id), At: micros(at) + 1, Kind: eventCursor}
 	switch {
 	case name == "resync":
 		e.Kind = eventResync
-	case name != "change" && id == "":
-		return
-	}
-	s.parsing.RLock()
-	place := s.add(e)
-	if name != "change" {
-		s.parsing.RUnlock()
-		return
-	}
-	if behind && len(s.data.Filter) == 0 {
-		select {
-		case parsers <- struct{}{}:
-			text := string(data)
-			go func() {
-				s.fill(place, text)
-				<-parsers
-			}()
-			return
-		default:
+	case name == "change":
+		if change := e; s.recorder.parseChange(view(data), &change) {
+			e = change
+		} else {
+			s.recorder.notice(WellFormed, "a change event at %s held %.200s", s.data.Node, data)
 		}
+	case id == "":
+		return
 	}
-	s.fill(place, view(data))
-}
-
-func (s *Stream) add(e event) *event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.blocks); n == 0 || len(s.blocks[n-1]) == cap(s.blocks[n-1]) {
@@ -213,17 +198,6 @@ func (s *Stream) add(e event) *event {
 	}
 	last := &s.blocks[len(s.blocks)-1]
 	*last = append(*last, e)
-	return &(*last)[len(*last)-1]
-}
-
-// fill completes a change event, and lets go of s.parsing.
-func (s *Stream) fill(place *event, data string) {
-	defer s.parsing.RUnlock()
-	if e := *place; s.recorder.parseChange(data, &e) {
-		*place = e
-	} else {
-		s.recorder.notice(WellFormed, "a change event at %s held %.200s", s.data.Node, data)
-	}
 }
 
 const audienceKey = `,"subscriptions":`
@@ -272,8 +246,6 @@ func (r *Recorder) parseChange(data string, e *event) bool {
 }
 
 func (s *Stream) snapshot() *connection {
-	s.parsing.Lock()
-	defer s.parsing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.data

@@ -33,31 +33,44 @@ func TestARememberedChangeReadsAsANewOne(t *testing.T) {
 }
 
 func TestEventsAreRecordedHoweverTheyAreCut(t *testing.T) {
+	const count = 3000 // They take several reels.
 	var text string
-	for i := range 300 {
+	for i := range count {
 		text += fmt.Sprintf("id: %d\nevent: change\ndata: "+`{"change":"put","reservation":{"id":"r%d"},"subscriptions":[]}`+"\n\n", i, i)
 	}
 	for _, size := range []int{1, 50, 200, len(text)} {
-		r := NewRecorder()
-		stream := r.OpenStream(Caller{}, "", "", time.Time{})
-		body := &streamBody{ReadCloser: io.NopCloser(strings.NewReader(text)), stream: stream}
-		for err := error(nil); err == nil; {
-			_, err = body.Read(make([]byte, size))
+		for _, room := range []int{-1, 0, 1 << 30} {
+			r, resume := NewRecorder(), func() int { return 0 }
+			stream := r.OpenStream(Caller{}, "", "", time.Time{})
+			if room >= 0 {
+				resume = r.Postpone(room)
+			}
+			body := &streamBody{ReadCloser: io.NopCloser(strings.NewReader(text)), stream: stream}
+			for err := error(nil); err == nil; {
+				_, err = body.Read(make([]byte, size))
+			}
+			ended := micros(time.Now()) + 1
+			readEarly := resume()
+			require.False(t, room != 0 && readEarly > 0)
+			events := stream.snapshot().Events
+			require.Len(t, events, count)
+			sightings, entries := r.sightings.all(), r.entries.all()
+			require.Len(t, sightings, count)
+			for i, e := range events {
+				require.Equal(t, []any{hashCursor(fmt.Sprint(i)), eventPut, fmt.Sprint("r", i)}, []any{e.Cursor, e.Kind, entries[sightings[e.Sighting].Entry].ID})
+				require.LessOrEqual(t, e.At, ended, "an event is dated by when it came, and not by when it was read")
+			}
+			require.Nil(t, stream.pending)
 		}
-		events := stream.snapshot().Events
-		require.Len(t, events, 300)
-		sightings, entries := r.sightings.all(), r.entries.all()
-		require.Len(t, sightings, 300)
-		for i, e := range events {
-			require.Equal(t, []any{hashCursor(fmt.Sprint(i)), eventPut, fmt.Sprint("r", i)}, []any{e.Cursor, e.Kind, entries[sightings[e.Sighting].Entry].ID})
-		}
-		require.Nil(t, body.pending)
 	}
 }
 
-func TestAMalformedEventThatIsStillBeingParsedIsInTheHistory(t *testing.T) {
+func TestAMalformedEventThatWasPostponedIsInTheHistory(t *testing.T) {
 	r := NewRecorder()
-	slow := `{"junk":[` + strings.Repeat("0,", 1<<22) + "0]}"
-	r.OpenStream(Caller{}, "", "", time.Time{}).event("change", "1", []byte(slow), true)
+	resume := r.Postpone(1 << 30)
+	text := "event: change\ndata: " + `{"junk":[` + strings.Repeat("0,", reelBytes) + "0]}\n\n"
+	_, err := io.ReadAll(&streamBody{ReadCloser: io.NopCloser(strings.NewReader(text)), stream: r.OpenStream(Caller{}, "", "", time.Time{})})
+	require.NoError(t, err)
+	resume()
 	require.Len(t, r.History().data.Noticed, 1)
 }

@@ -97,7 +97,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, err
 	}
 	defer resume()
-	resumeReading := recorder.Postpone(meter.HeapBudget() / 3)
+	resumeReading := recorder.Postpone(meter.HeapBudget() / 2)
 	start, err := parts.commonTime(ctx, "readiness")
 	if err != nil {
 		return nil, err
@@ -110,7 +110,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == Echo {
 		return summarize(config, target.Providers, own.Measurement), nil
 	}
-	resumeReading()
+	if early := resumeReading(); early > 0 {
+		own.Measurement.addCount("MB of answers that were read during the run, for lack of memory", early/1e6)
+	}
 	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
 		return nil, err
 	}
