@@ -28,6 +28,9 @@ type benchFlags struct {
 	cases  []string
 	asJSON bool
 
+	newSchedule, newPreload string
+	saving                  bool // the local pool is to be saved
+
 	poolFile, part, meet string
 	keep                 bool
 
@@ -76,6 +79,7 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 	flags.BoolVar(&f.config.Issued, "issued", true, "send the load with issued credentials, as real operators do, and not with those in pool.json")
 	flags.BoolVar(&f.config.Bare, "bare", false, "leave out the drones aloft and the many operators, to compare with earlier builds")
 	flags.StringVar(&f.config.Client, "client", sim.GoClient, "go, or plain: JSON to each node in turn, with no header of Airpact's own")
+	flags.IntVar(&f.config.ViaClient, "via-client", sim.DefaultViaClient, "send one request in this many through the Go client itself, and the rest through a cheaper sender")
 	flags.StringSliceVar(&f.cases, "case", f.cases, "the cases of neighbours to run")
 	flags.Lookup("case").DefValue = "all"
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
@@ -100,6 +104,7 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 	flags.BoolVar(&f.local.options.TLS, "tls", false, "call the nodes over HTTPS, as on separate machines; handshakes always does")
 	flags.StringVar(&f.binary, "binary", "", "the airpact program that the nodes run (default: this one)")
 	cmd.MarkFlagsMutuallyExclusive("regions", "providers")
+	f.registerSaved(cmd)
 	for _, name := range localFlags {
 		cmd.MarkFlagsMutuallyExclusive("pool", name)
 	}
@@ -107,12 +112,21 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 }
 
 func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
+	if err := f.validateSaved(scenario); err != nil {
+		return err
+	}
 	if scenario == "neighbours" {
 		return f.runCases(cmd)
 	}
 	config, err := f.resolve(cmd, scenario, "")
 	if err != nil {
 		return err
+	}
+	if f.newSchedule != "" {
+		return f.saveSchedule(cmd, config)
+	}
+	if f.newPreload != "" {
+		return f.savePreload(cmd, config)
 	}
 	result, err := f.bench(cmd, config)
 	if err != nil {
@@ -164,25 +178,31 @@ func (f *benchFlags) runCases(cmd *cobra.Command) error {
 	return failed
 }
 
-func (f *benchFlags) bench(cmd *cobra.Command, config sim.Config) (*sim.Result, error) {
-	target := sim.Target{Meet: f.meet, Keep: f.keep}
-	if f.poolFile != "" && config.Scenario != sim.Echo {
-		described, err := client.ReadPool(f.poolFile)
-		if err != nil {
-			return nil, err
-		}
-		target.Providers = described.Providers
-		cannotIssue := func(p client.PoolProvider) bool { return p.Credentials.Provider == "" }
-		if !cmd.Flags().Changed("issued") && slices.ContainsFunc(target.Providers, cannotIssue) {
-			config.Issued = false
-		}
-	} else {
-		stop, err := f.startPool(cmd, config, &target)
-		if err != nil {
-			return nil, err
-		}
-		defer stop()
+// openTarget finds the pool to load, or starts one.
+func (f *benchFlags) openTarget(cmd *cobra.Command, config *sim.Config) (target sim.Target, stop func(), err error) {
+	target = sim.Target{Meet: f.meet, Keep: f.keep}
+	if f.poolFile == "" || config.Scenario == sim.Echo {
+		stop, err = f.startPool(cmd, *config, &target)
+		return target, stop, err
 	}
+	described, err := client.ReadPool(f.poolFile)
+	if err != nil {
+		return target, nil, err
+	}
+	target.Providers = described.Providers
+	cannotIssue := func(p client.PoolProvider) bool { return p.Credentials.Provider == "" }
+	if !cmd.Flags().Changed("issued") && slices.ContainsFunc(target.Providers, cannotIssue) {
+		config.Issued = false
+	}
+	return target, func() {}, nil
+}
+
+func (f *benchFlags) bench(cmd *cobra.Command, config sim.Config) (*sim.Result, error) {
+	target, stop, err := f.openTarget(cmd, &config)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	result, err := sim.Bench(cmd.Context(), config, target)
 	if cmd.Context().Err() != nil {
 		return nil, errors.New("interrupted, so there is no result")
@@ -195,6 +215,7 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
 	config.Progress, config.WarmUp, config.Issued = cmd.ErrOrStderr(), f.config.WarmUp, f.config.Issued
 	config.Case, config.Client, config.Bare, config.Profile = neighbour, f.config.Client, f.config.Bare, f.config.Profile
+	config.ViaClient, config.Schedule, config.Preloaded = f.config.ViaClient, f.config.Schedule, f.config.Preloaded
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}
@@ -225,13 +246,9 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 	return config, cmp.Or(f.network.Validate(), config.Validate())
 }
 
-// startPool starts a fresh pool as the target, and returns what stops it and clears up.
-func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *sim.Target) (func(), error) {
+// poolOptions describes the local pool.
+func (f *benchFlags) poolOptions(config sim.Config) (pool.Options, error) {
 	options, err := f.local.resolve()
-	if err != nil {
-		return nil, err
-	}
-	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
 	switch {
 	case options.Regions != nil:
 	case config.Scenario == sim.Nation:
@@ -241,6 +258,16 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 	default:
 		options.Regions = pool.Larkmoor()
 	}
+	return options, err
+}
+
+// startPool starts a fresh pool as the target, and returns what stops it and clears up.
+func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *sim.Target) (func(), error) {
+	options, err := f.poolOptions(config)
+	if err != nil {
+		return nil, err
+	}
+	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
 	if config.Scenario == sim.Nation {
 		options.RoundTrip += f.network.Unequal
 	}
@@ -267,10 +294,10 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 			_ = p.Remove()
 		}
 	}
-	if f.network != (sim.Conditions{}) || config.Scenario == "slow" || config.Scenario == "empty" {
+	if proxied := f.network != (sim.Conditions{}) || config.Scenario == "slow" || config.Scenario == "empty"; proxied && !f.saving {
 		target.Network, err = sim.Spread(p, links, f.network)
 	}
-	if err == nil && f.syncTakes > 0 {
+	if err == nil && f.syncTakes > 0 && !f.saving {
 		err = slowDisks(p, f.syncTakes)
 	}
 	if err == nil {
@@ -288,6 +315,8 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 // layOut leaves the pool's folders to the build that will run from them.
 func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Pool, error) {
 	switch {
+	case f.config.Preloaded != "":
+		return f.copySavedPool(options.Dir)
 	case f.binary == "":
 		return pool.Create(options)
 	case options.TLS:

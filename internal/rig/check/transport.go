@@ -153,8 +153,8 @@ type Stream struct {
 	// event would have thousands grow theirs at once.
 	pending *bytes.Buffer
 
-	mu       sync.Mutex
-	data     connection // with no events
+	mu   sync.Mutex
+	data connection // with no events
 	// blocks hold the events, in sizes that differ. Thousands of streams whose lists
 	// all doubled at the same event would stall the process that times the pool.
 	blocks [][]event

@@ -22,8 +22,12 @@ type benchResult struct {
 		Name  string
 		Count int
 	}
-	Metros []struct{ Clearance, Queries, Reports struct{ Count int } }
-	Check  check.Report
+	Metros      []struct{ Clearance, Queries, Reports struct{ Count int } }
+	ViaGoClient []struct{ Count int } `json:"via_go_client"`
+	Mix         struct {
+		VolumesBefore int `json:"live_volumes_before"`
+	}
+	Check check.Report
 }
 
 func (r benchResult) count(name string) int {
@@ -37,14 +41,20 @@ func (r benchResult) count(name string) int {
 
 // bench fails if any answer is wrong or any request fails.
 func bench(t *testing.T, args ...string) (result benchResult, err error) {
-	args = append([]string{"bench", "--scale", "0.01", "--duration", "2s", "--seed", "1", "--json"}, args...)
-	output, err := exec.CommandContext(patient(t), binary(t), args...).Output()
-	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // Output returns it unwrapped.
-		return result, fmt.Errorf("%w\n%s\n%s", err, exit.Stderr, output)
-	} else if err != nil {
+	output, err := benchOutput(t, args...)
+	if err != nil {
 		return result, err
 	}
 	return result, json.Unmarshal(output, &result)
+}
+
+func benchOutput(t *testing.T, args ...string) ([]byte, error) {
+	args = append([]string{"bench", "--scale", "0.01", "--duration", "2s", "--seed", "1", "--json"}, args...)
+	output, err := exec.CommandContext(patient(t), binary(t), args...).Output()
+	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // Output returns it unwrapped.
+		return nil, fmt.Errorf("%w\n%s\n%s", err, exit.Stderr, output)
+	}
+	return output, err
 }
 
 func TestBenchScenariosRunClean(t *testing.T) {
@@ -79,6 +89,7 @@ func TestBenchEchoTakesTheWholePeak(t *testing.T) {
 		for _, row := range []string{"ordinary", "query", "report", "standing subscriptions: acknowledgement to delivery"} {
 			require.Positive(t, result.count(row), row)
 		}
+		require.InEpsilon(t, (result.count("query")+result.count("hub query"))/sim.DefaultViaClient, result.ViaGoClient[len(result.ViaGoClient)-2].Count, 0.3)
 	}
 }
 
@@ -95,6 +106,24 @@ func TestBenchNationLoadsEveryMetro(t *testing.T) {
 	require.Greater(t, result.Metros[29].Queries.Count, 2*result.Metros[19].Queries.Count, "the smaller one surged")
 	require.Greater(t, result.Check.Reports, 1500)
 	require.Greater(t, result.Check.Queries, 2000)
+}
+
+func TestBenchRunsAgainAndAgainFromASavedScheduleAndPreload(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	schedule, preload := filepath.Join(t.TempDir(), "schedule"), t.TempDir()
+	_, err := benchOutput(t, "peak", "--save-schedule", schedule)
+	require.NoError(t, err)
+	_, err = benchOutput(t, "peak", "--schedule", schedule, "--save-preload", preload, "--nodes", "1")
+	require.NoError(t, err)
+	for _, sender := range []string{sim.GoClient, sim.PlainClient} {
+		result, err := bench(t, "peak", "--schedule", schedule, "--preloaded", preload, "--client", sender)
+		require.NoError(t, err)
+		require.Greater(t, result.Mix.VolumesBefore, 2900)
+		require.Greater(t, result.Check.Queries, 500)
+	}
+	_, err = bench(t, "peak", "--preloaded", preload, "--seed", "2")
+	require.ErrorContains(t, err, "was saved for")
 }
 
 // TestBenchNeighboursFailNobody runs the cases at a twentieth of their size. It judges answers, and not speed.

@@ -7,11 +7,15 @@ import (
 	"fmt"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/sim/sender"
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 )
 
 // account is one credential's clients. Writes and queries have their own connections, so neither queues behind the other.
-type account struct{ writes, queries, events *client.Client }
+type account struct {
+	writes, queries, events *client.Client
+	sendWrites, sendQueries *sender.Sender
+}
 
 // openAccounts gives each provider that this part sends to its operators. They share its connections.
 func (l *Load) openAccounts(ctx context.Context) error {

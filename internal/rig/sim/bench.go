@@ -48,7 +48,14 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == "neighbours" && target.Local == nil {
 		return nil, errors.New("neighbours may stall a pool, so it needs one of its own")
 	}
-	if err := requireEmpty(ctx, config, target.Providers); err != nil {
+	offered := newTerms(config)
+	if config.Preloaded != "" {
+		saved, err := readPreload(config, target.Providers)
+		if err != nil {
+			return nil, err
+		}
+		config.saved, offered = saved, saved.Terms
+	} else if err := requireEmpty(ctx, config, target.Providers); err != nil {
 		return nil, err
 	}
 	if config.Scenario == "f3548" {
@@ -68,7 +75,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, err
 	}
 	defer parts.leave()
-	agreed, err := parts.agree(ctx, config)
+	agreed, err := parts.agree(ctx, config, offered)
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
 // Package sim is Airpact's simulated operators: the benchmark scenarios and
-// the demo's traffic. All of it goes through the public client, and a
+// the demo's traffic. All of it goes through the public API, and a
 // benchmark's every answer goes to internal/rig/check.
 package sim
 
@@ -15,6 +15,9 @@ import (
 
 // DefaultWarmUp is enough for connections to open on one machine.
 const DefaultWarmUp = 3 * time.Second
+
+// DefaultViaClient gives the Go client enough requests to be timed, at a small share of the cost.
+const DefaultViaClient = 20
 
 // size is a load at scale 1.
 type size struct{ volumes, writesPerS, queriesPerS, subscriptions, drones float64 }
@@ -51,6 +54,12 @@ type Config struct {
 	Bare bool `json:"bare"`
 	// Client is GoClient or PlainClient.
 	Client string `json:"client"`
+	// ViaClient sends one in so many of the peak's requests through package client, and the rest through package sender.
+	ViaClient int `json:"via_client"`
+	// Schedule, if set, is the file from SaveSchedule that has the writes.
+	Schedule string `json:"-"`
+	// Preloaded, if set, is the folder from SavePreload. The pool must be as that left it.
+	Preloaded string `json:"-"`
 	// Part is this load machine's number, from 0, among Parts.
 	Part  int `json:"-"`
 	Parts int `json:"parts"`
@@ -59,7 +68,8 @@ type Config struct {
 	// Progress gets a line now and then.
 	Progress io.Writer `json:"-"`
 
-	rogue *rogue // set in the cases that have one
+	rogue *rogue        // set in the cases that have one
+	saved *savedPreload // read from Preloaded
 }
 
 // NewConfig returns a scenario on top of scale times Larkmoor's peak, or the nation at a scale, sent by one machine.
@@ -68,7 +78,7 @@ func NewConfig(scenario string, scale float64, seed uint64, duration time.Durati
 	return Config{
 		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
 		WritesPerS: s.writesPerS * scale, QueriesPerS: s.queriesPerS * scale, Subscriptions: int(math.Round(s.subscriptions * scale)),
-		Client: GoClient, Parts: 1, Progress: io.Discard,
+		Client: GoClient, ViaClient: DefaultViaClient, Parts: 1, Progress: io.Discard,
 	}
 }
 
@@ -87,6 +97,8 @@ func (c Config) validate() (Scenario, error) {
 		err = errors.New("writes, queries and subscriptions cannot be negative")
 	case c.Client != GoClient && c.Client != PlainClient:
 		err = fmt.Errorf("the client must be %s or %s", GoClient, PlainClient)
+	case c.ViaClient < 1:
+		err = errors.New("the Go client sends one in 1 or more requests")
 	case c.Part < 0 || c.Part >= c.Parts:
 		err = errors.New("a part is written I/N, with I from 1 to N")
 	case (c.WritesPerS+c.QueriesPerS+float64(c.drones()))*c.Duration.Seconds() > mostRequests:
@@ -98,6 +110,9 @@ func (c Config) validate() (Scenario, error) {
 	}
 	return scenario, err
 }
+
+// viaClient says whether the nth request of a kind goes through the Go client.
+func (c Config) viaClient(n int) bool { return n%c.ViaClient == c.ViaClient-1 }
 
 // drones says how many drones are aloft.
 func (c Config) drones() int {

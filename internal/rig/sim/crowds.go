@@ -62,7 +62,7 @@ type churn struct {
 }
 
 func (l *Load) newChurn(kind class, perSecond float64, target int) *churn {
-	due := l.arrivals("churn", 0, perSecond)
+	due := l.config.arrivals("churn", 0, perSecond)
 	c := &churn{load: l, class: kind, site: l.metro.NewSite(traffic.Rand(l.config.Seed, "site", 0)), target: target}
 	c.flights, c.places = l.newFlights(len(due)+2*target), map[*flight]*list.Element{}
 	l.addStream(due, c.send)

@@ -106,7 +106,7 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 // setUp draws the peak without its corridors' changes: a corridor's key holds
 // thousands of OVNs, of which one changes about every millisecond.
 func (l *standardLoad) setUp(ctx context.Context) error {
-	due := l.arrivals("writes", 0, l.config.WritesPerS)
+	due := l.config.arrivals("writes", 0, l.config.WritesPerS)
 	schedule, err := l.metro.Schedule(ctx, traffic.Mix{Seed: l.config.Seed, LiveVolumes: int(l.config.volumes()), Due: due})
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (l *standardLoad) setUp(ctx context.Context) error {
 		return area, l.usses[i%len(l.usses)].baseURL
 	})
 	l.addStream(due, func(ctx context.Context, i int, s *sample) error { return l.write(ctx, schedule.Writes[i], s) })
-	queries := l.arrivals("queries", 0, l.config.QueriesPerS)
+	queries := l.config.arrivals("queries", 0, l.config.QueriesPerS)
 	l.history.queries = make([]standardQuery, len(queries))
 	l.addStream(queries, l.query)
 	return err

@@ -7,11 +7,14 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/sim/sender"
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 )
 
@@ -24,7 +27,8 @@ type sortie struct {
 	id       string
 	provider int
 	metro    uint8
-	owner    *client.Client
+	owner    *account
+	path     string // of its reports
 
 	mu     sync.RWMutex // Reports share it, so that the flight is ended only after the last.
 	filed  bool         // it may hold sky
@@ -99,17 +103,18 @@ func (l *Load) addFleet(ctx context.Context) error {
 		}
 		due = append(due, at)
 	}
-	l.addStream(due, func(ctx context.Context, i int, s *sample) error { return f.report(ctx, f.drones[i%len(f.drones)], s) })
+	l.streams = append(l.streams, newBareStream(due, func(ctx context.Context, i int, s *sample) error { return f.report(ctx, i%len(f.drones), s) }))
 	l.launches, l.landings = append(l.launches, f.launch), append(l.landings, f.land)
 	l.lateStreams = append(l.lateStreams, f.turnover)
 	return nil
 }
 
 func (f *fleet) add(number int, d drone) {
-	owner := f.account(d.Provider, "drone's operator", number).writes
+	owner := f.account(d.Provider, "drone's operator", number)
 	var sorties []*sortie
 	for n, drawn := range d.Sorties {
 		s := &sortie{Sortie: drawn, provider: d.Provider, metro: uint8(d.metro), owner: owner, id: f.name(new(flight), d.Provider, fmt.Sprint("a", number), n).id}
+		s.path = "/v1/flights/" + s.id + "/positions"
 		filed, activated, ended := s.Steps()
 		f.steps = append(f.steps, step{s, departure, filed}, step{s, activation, activated}, step{s, landing, ended})
 		sorties = append(sorties, s)
@@ -159,13 +164,13 @@ func (f *fleet) take(ctx context.Context, st step, s *sample) (err error) {
 	s.Class, s.Provider, s.Metro = st.class, uint8(st.provider), st.metro
 	switch st.class {
 	case departure:
-		_, err = st.owner.File(ctx, st.id, f.operators[st.provider].request(st.id, st.Volumes(f.launched.Add(st.Departs))))
+		_, err = st.owner.writes.File(ctx, st.id, f.operators[st.provider].request(st.id, st.Volumes(f.launched.Add(st.Departs))))
 		st.filed = client.Refusal(err) == nil
 	case activation:
-		_, err = st.owner.Activate(ctx, st.id)
+		_, err = st.owner.writes.Activate(ctx, st.id)
 		st.flying = err == nil
 	default:
-		err = closeFlight(ctx, st.owner, st.id, st.flying)
+		err = closeFlight(ctx, st.owner.writes, st.id, st.flying)
 		st.filed, st.flying = false, false
 	}
 	if s.Refused = client.Refusal(err) != nil; s.Refused {
@@ -185,8 +190,8 @@ func closeFlight(ctx context.Context, owner *client.Client, id string, activated
 }
 
 // report says where a drone is now, if it has a flight.
-func (f *fleet) report(ctx context.Context, drone []*sortie, s *sample) error {
-	now := time.Now()
+func (f *fleet) report(ctx context.Context, number int, s *sample) error {
+	drone, now := f.drones[number], time.Now()
 	since := now.Sub(f.launched)
 	i := slices.IndexFunc(drone, func(s *sortie) bool { return since < s.Departs+s.Flown() })
 	if i < 0 {
@@ -199,8 +204,33 @@ func (f *fleet) report(ctx context.Context, drone []*sortie, s *sample) error {
 		return nil
 	}
 	s.Class, s.Provider, s.Metro = report, uint8(current.provider), current.metro
-	_, err := current.owner.ReportPosition(ctx, current.id, wirePosition(current.Fix(since-current.Departs), now))
-	return err
+	position := wirePosition(current.Fix(since-current.Departs), now)
+	if f.config.viaClient(number) {
+		_, err := current.owner.writes.ReportPosition(s.viaClient(ctx), current.id, position)
+		return err
+	}
+	body := reportBodies.Get().(*[]byte)
+	defer reportBodies.Put(body)
+	*body = appendReport((*body)[:0], &position)
+	var refused error
+	retries, err := current.owner.sendWrites.Do(ctx, sender.Request{Method: http.MethodPost, Path: current.path, Body: *body}, func(status int, answer []byte) {
+		if status != http.StatusOK {
+			refused = fmt.Errorf("a report got %d: %.300s", status, answer)
+		}
+	})
+	s.addRetries(retries)
+	return cmp.Or(err, refused)
+}
+
+var reportBodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// appendReport writes what wirePosition sets. A report bears the time of its sending, so it cannot be encoded ahead.
+func appendReport(body []byte, p *client.Position) []byte {
+	body = strconv.AppendFloat(append(body, `{"point":[`...), p.Point[0], 'f', -1, 64)
+	body = strconv.AppendFloat(append(body, ','), p.Point[1], 'f', -1, 64)
+	body = strconv.AppendFloat(append(body, `],"altitude_m":`...), p.AltitudeM, 'f', -1, 64)
+	body = p.Time.AppendFormat(append(body, `,"time":"`...), time.RFC3339Nano)
+	return append(append(append(body, `","status":"`...), p.Status...), `"}`...)
 }
 
 // land closes the flights that are open when the run is over, but for those of a provider that is down.

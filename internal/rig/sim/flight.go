@@ -18,7 +18,8 @@ type flight struct {
 	id       string // set by Load.name
 	provider int
 	owner    *client.Client
-	token    string // empty while it holds no sky
+	account  *account // of a scheduled flight
+	token    string   // empty while it holds no sky
 	volumes  int
 	unsure   bool // its last write failed, and may have taken effect
 }
@@ -31,11 +32,12 @@ func (l *Load) name(f *flight, provider int, kind string, number int) *flight {
 }
 
 func (o *operator) request(id string, volumes []geo.Volume) client.FlightRequest {
-	return client.FlightRequest{
-		Volumes: wireVolumes(volumes),
-		Details: fmt.Appendf(nil, `{"operator":"%sLarkmoor Parcels","aircraft":"quadcopter, 4.2 kg","purpose":"delivery",`+
-			`"payload":{"kind":"parcel","kg":1.3},"order":%q}`, o.marker, id),
-	}
+	return client.FlightRequest{Volumes: wireVolumes(volumes), Details: o.details(id)}
+}
+
+func (o *operator) details(id string) []byte {
+	return fmt.Appendf(nil, `{"operator":"%sLarkmoor Parcels","aircraft":"quadcopter, 4.2 kg","purpose":"delivery",`+
+		`"payload":{"kind":"parcel","kg":1.3},"order":%q}`, o.marker, id)
 }
 
 // put files or changes a flight. A refusal is an answer, not an error.
@@ -50,16 +52,9 @@ func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window 
 
 // send is put for a whole request. It needs f.mu, and returns nil for a refusal.
 func (l *Load) send(ctx context.Context, f *flight, request client.FlightRequest, s *sample) (*client.Flight, error) {
-	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(request.Volumes))
-	if f.unsure {
-		known, err := f.owner.Flight(ctx, f.id)
-		if err != nil && client.StatusOf(err) != http.StatusNotFound {
-			return nil, err
-		}
-		l.hold(f, known)
-	}
-	if f.token != "" {
-		s.Verb = changed
+	s.Provider, s.Size = uint8(f.provider), uint16(len(request.Volumes))
+	if err := l.recall(ctx, f, s); err != nil {
+		return nil, err
 	}
 	cleared, err := f.owner.Change(ctx, f.id, f.token, request)
 	switch {
@@ -76,6 +71,22 @@ func (l *Load) send(ctx context.Context, f *flight, request client.FlightRequest
 	return nil, err
 }
 
+// recall makes sure of a flight's token, and notes whether its next plan files it or changes it. It needs f.mu.
+func (l *Load) recall(ctx context.Context, f *flight, s *sample) error {
+	s.Verb = filed
+	if f.unsure {
+		known, err := f.owner.Flight(ctx, f.id)
+		if err != nil && client.StatusOf(err) != http.StatusNotFound {
+			return err
+		}
+		l.hold(f, known)
+	}
+	if f.token != "" {
+		s.Verb = changed
+	}
+	return nil
+}
+
 // cancel cancels a flight, even one whose plan the pool unexpectedly refused.
 func (l *Load) cancel(ctx context.Context, f *flight, s *sample) error {
 	f.mu.Lock()
@@ -86,19 +97,28 @@ func (l *Load) cancel(ctx context.Context, f *flight, s *sample) error {
 		f.unsure = true
 		return err
 	}
+	l.spend(f)
+	return nil
+}
+
+// spend notes that a flight is cancelled. It needs f.mu.
+func (l *Load) spend(f *flight) {
 	l.hold(f, nil)
 	f.id += "x" // a cancelled id is spent, so a change that this write overtook files a new flight
-	return nil
 }
 
 // hold notes what a flight now holds, which is nothing if now is nil. It needs f.mu.
 func (l *Load) hold(f *flight, now *client.Flight) {
-	before := f.volumes
-	f.token, f.volumes, f.unsure = "", 0, false
-	if now != nil {
-		f.token, f.volumes = now.Token, len(now.Volumes)
+	if now == nil {
+		l.holdVersion(f, "", 0)
+	} else {
+		l.holdVersion(f, now.Token, len(now.Volumes))
 	}
-	l.liveVolumes.Add(int64(f.volumes - before))
+}
+
+func (l *Load) holdVersion(f *flight, token string, volumes int) {
+	l.liveVolumes.Add(int64(volumes - f.volumes))
+	f.token, f.volumes, f.unsure = token, volumes, false
 }
 
 func (f *flight) mayHoldSky() bool {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -75,13 +76,16 @@ type stream struct {
 	// send makes the ith request and describes it. The wait is filled in for it.
 	send    func(ctx context.Context, i int, s *sample) error
 	samples []sample
+	// split, unless it is nil, appends a sample for each of the things that the ith request asked.
+	split func(i int, request sample, to []sample) []sample
 }
 
 // Drive runs a scenario against providers and judges nothing: that is for the
-// recorder's owner. Some flights go wrong in the air, whatever the scenario.
+// recorder's owner. Every request goes through the Go client, and some flights go wrong in the air, whatever the scenario.
 // It calls begin once the pool is preloaded, as the load
 // starts. From then on, failed requests are counted and are no error.
 func Drive(ctx context.Context, config Config, providers []client.PoolProvider, recorder *check.Recorder, begin func()) (*Result, error) {
+	config.ViaClient = 1
 	l, err := prepare(ctx, config, newTerms(config), providers, recorder)
 	if err != nil {
 		return nil, err
@@ -107,7 +111,7 @@ func prepare(ctx context.Context, config Config, t terms, providers []client.Poo
 	if err != nil {
 		return nil, err
 	}
-	if err = l.setUpPeak(ctx, scenario.corridorShare); err == nil && scenario.setUp != nil {
+	if err = l.setUpPeak(ctx, providers); err == nil && scenario.setUp != nil {
 		err = scenario.setUp(ctx, l)
 	}
 	if err != nil {
@@ -162,11 +166,17 @@ func (c Config) country(providers []client.PoolProvider, first time.Time) (*traf
 }
 
 // arrivals draws the due times of a stream that lasts the whole run, in a metro.
-func (l *Load) arrivals(purpose string, metro int, perSecond float64) []time.Duration {
-	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, metro), perSecond, l.config.WarmUp+l.config.Duration)
+func (c Config) arrivals(purpose string, metro int, perSecond float64) []time.Duration {
+	return meter.Arrivals(traffic.Rand(c.Seed, purpose, metro), perSecond, c.WarmUp+c.Duration)
 }
 
+// newStream returns a stream that is sent through the Go client.
 func newStream(due []time.Duration, send func(context.Context, int, *sample) error) *stream {
+	return newBareStream(due, func(ctx context.Context, i int, s *sample) error { return send(s.counting(ctx), i, s) })
+}
+
+// newBareStream returns a stream that counts its own retries.
+func newBareStream(due []time.Duration, send func(context.Context, int, *sample) error) *stream {
 	return &stream{due: due, send: send, samples: make([]sample, len(due))}
 }
 
@@ -219,7 +229,11 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m.VolumesAfter, m.Errors, m.Waits = l.liveVolumes.Load(), l.notes.firstErrors, l.notes.waits
 	for _, s := range l.streams {
 		for i := range s.samples {
-			if s.due[i] >= l.config.WarmUp && s.samples[i].Class != unsent {
+			switch {
+			case s.due[i] < l.config.WarmUp || s.samples[i].Class == unsent:
+			case s.split != nil:
+				m.Samples = s.split(i, s.samples[i], m.Samples)
+			default:
 				m.Samples = append(m.Samples, s.samples[i])
 			}
 		}
@@ -235,7 +249,7 @@ func (l *Load) fire(ctx context.Context, start time.Time, st *stream) {
 	meter.Fire(ctx, start, st.due, func(i int) {
 		s, due := &st.samples[i], start.Add(st.due[i])
 		s.DueMs, s.Late = int32((st.due[i] - l.config.WarmUp).Milliseconds()), meter.WaitOf(time.Since(due))
-		err := st.send(context.WithValue(ctx, sampleKey{}, s), i, s)
+		err := st.send(ctx, i, s)
 		if s.Wait = meter.WaitOf(time.Since(due)); err != nil {
 			s.Wait = meter.Forever
 			l.notes.fail(l.operators[s.Provider].ID, err)
@@ -316,6 +330,15 @@ func inParallel(ctx context.Context, count int, do func(ctx context.Context, i i
 		})
 	}
 	return all.Wait()
+}
+
+// onAllCores shares the numbers below count among calls of do, and waits for them.
+func onAllCores(count int, do func(from, to int)) {
+	var all sync.WaitGroup
+	for cores, i := runtime.GOMAXPROCS(0), 0; i < cores; i++ {
+		all.Go(func() { do(count*i/cores, count*(i+1)/cores) })
+	}
+	all.Wait()
 }
 
 // pause reports whether ctx is still live after d.

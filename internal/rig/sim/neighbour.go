@@ -92,7 +92,7 @@ func (n *neighbour) size(full int) int {
 // addEmergencies has each provider in turn convert a route and file a flight of the highest
 // priority, 4 km from the pad. Nothing that the neighbour may hold is in their way.
 func (n *neighbour) addEmergencies() {
-	due := n.arrivals("emergencies", 0, emergenciesPerS)
+	due := n.config.arrivals("emergencies", 0, emergenciesPerS)
 	n.addStream(due, func(ctx context.Context, i int, s *sample) error {
 		provider := i % 2 * (i / 2 % len(n.operators)) // Every other one is at the neighbour's own.
 		o, at := n.operators[provider], offset(n.pad, 0, -4000+30*float64(i%8))

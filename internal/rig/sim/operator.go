@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rig/sim/sender"
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -19,8 +21,6 @@ import (
 const (
 	// giveUpAfter is when a request stops being retried and counts as failed.
 	giveUpAfter = 10 * time.Second
-	// redialAfter is how long a node that refused a connection is left alone.
-	redialAfter = 50 * time.Millisecond
 	// queriesWhileDown bounds the queries in progress at a provider that is down, and whose waits do not
 	// count. Tens of thousands of retries would hold up the others' requests, and the proxies in this process.
 	queriesWhileDown = 500
@@ -33,6 +33,8 @@ type operator struct {
 	account
 	accounts []account
 	sizes    traffic.Weights // of accounts
+	// kept has the connections of the accounts' senders: for writes, and for queries.
+	kept [2]*sender.Connections
 	// open makes the clients of one more operator.
 	open func(name, token string) (account, error)
 	// second is another operator of the provider, for a scenario's own subscriptions.
@@ -66,15 +68,22 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	}
 	writes, queries, events := via("operator", connections/3), via("operator", connections-connections/3), via("operator", 0)
 	o := &operator{PoolProvider: provider, marker: marker}
+	var errs [2]error
+	for i, each := range []int{connections / 3, connections - connections/3} {
+		o.kept[i], errs[i] = sender.Connect(provider, sender.Config{PerNode: each, RetryFor: giveUpAfter, Plain: plain, Recorder: recorder})
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
 	o.open = func(name, token string) (a account, err error) {
 		names.Store("Bearer "+token, name)
+		a.sendWrites, a.sendQueries = o.kept[0].As(name, token), o.kept[1].As(name, token)
 		var errs [3]error
 		a.writes, errs[0] = connect(token, writes)
 		a.queries, errs[1] = connect(token, queries)
 		a.events, errs[2] = connect(token, events)
 		return a, errors.Join(errs[:]...)
 	}
-	var errs [2]error
 	o.account, errs[0] = o.open("operator", provider.Credentials.Operator)
 	o.second, errs[1] = connect(provider.Credentials.Emergency, via("emergency", 0))
 	o.accounts = []account{o.account}
@@ -128,11 +137,12 @@ func (o *operator) close() {
 	for _, c := range []*client.Client{o.writes, o.queries, o.events, o.second} {
 		c.Close()
 	}
+	for _, c := range o.kept {
+		c.Close()
+	}
 }
 
-// transport records what passes through it. It spares the generator from
-// dialling a dead node thousands of times a second, which would slow the
-// requests to the living.
+// transport records what passes through it.
 type transport struct {
 	connections *http.Transport
 	recorded    http.RoundTripper
@@ -153,21 +163,8 @@ func (t *transport) caller(r *http.Request) check.Caller {
 }
 
 type host struct {
-	caller  check.Caller
-	refusal atomic.Pointer[refusal]
-}
-
-// refusedLately returns the error of a dial that has just failed, or nil.
-func (h *host) refusedLately() error {
-	if last := h.refusal.Load(); last != nil && time.Since(last.at) < redialAfter {
-		return last.err
-	}
-	return nil
-}
-
-type refusal struct {
-	at  time.Time
-	err error
+	sender.Dialling
+	caller check.Caller
 }
 
 // newTransport takes a nil recorder to record nothing, and 0 connections for no limit.
@@ -193,13 +190,11 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if h == nil {
 		return nil, errors.New("a node's URL must have no path")
 	}
-	if err := h.refusedLately(); err != nil {
+	if err := h.RefusedLately(); err != nil {
 		return nil, err
 	}
 	response, err := t.recorded.RoundTrip(r)
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
-		h.refusal.Store(&refusal{time.Now(), err})
-	}
+	h.NoteRefusal(err)
 	return response, err
 }
 
@@ -212,10 +207,23 @@ func countAttempt(ctx context.Context, attempt client.Attempt) {
 	if attempt.Number == 1 {
 		return
 	}
-	if s, ok := ctx.Value(sampleKey{}).(*sample); ok && s.Retries < 255 {
-		s.Retries++
+	if s, ok := ctx.Value(sampleKey{}).(*sample); ok {
+		s.addRetries(1)
 	}
 }
+
+// counting returns a context in which the Go client counts its retries in s.
+func (s *sample) counting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sampleKey{}, s)
+}
+
+// viaClient is counting for a request of a kind that mostly goes through the sender.
+func (s *sample) viaClient(ctx context.Context) context.Context {
+	s.ViaClient = true
+	return s.counting(ctx)
+}
+
+func (s *sample) addRetries(count int) { s.Retries = uint8(min(int(s.Retries)+count, math.MaxUint8)) }
 
 func wireArea(v geo.Volume) client.Area {
 	var area client.Area

@@ -195,15 +195,16 @@ func exchange[T any](ctx context.Context, m *meeting, name string, own T, wantAl
 }
 
 // agree makes sure that all parts mean the same run, and returns the first part's terms.
-func (m *meeting) agree(ctx context.Context, config Config) (terms, error) {
+func (m *meeting) agree(ctx context.Context, config Config, offered terms) (terms, error) {
 	type offer struct {
 		Run   string
 		Terms terms
 	}
-	run := fmt.Sprintf("format %d: %s, seed %d, scale %g, %v, %g writes, %g queries, %d subscriptions, %d parts, bare %t, issued %t", partsFormat,
+	run := fmt.Sprintf("format %d: %s, seed %d, scale %g, %v, %g writes, %g queries, %d subscriptions, %d parts, bare %t, issued %t, preloaded %t",
+		partsFormat,
 		config.Scenario, config.Seed, config.Scale, config.Duration, config.WritesPerS, config.QueriesPerS, config.Subscriptions, config.Parts,
-		config.Bare, config.Issued)
-	offers, err := exchange(ctx, m, "terms", offer{run, newTerms(config)}, true)
+		config.Bare, config.Issued, config.Preloaded != "")
+	offers, err := exchange(ctx, m, "terms", offer{run, offered}, true)
 	if err != nil {
 		return terms{}, err
 	}

@@ -54,7 +54,7 @@ func TestPartsShareTermsAndMergeResults(t *testing.T) {
 	var agreed [3]terms
 	var results [3]partResult
 	require.NoError(t, runParts(t, func(config Config, m *meeting) (err error) {
-		if agreed[config.Part], err = m.agree(t.Context(), config); err != nil {
+		if agreed[config.Part], err = m.agree(t.Context(), config, newTerms(config)); err != nil {
 			return err
 		}
 		if _, err = m.commonTime(t.Context(), "readiness"); err != nil {
@@ -78,14 +78,14 @@ func TestPartsShareTermsAndMergeResults(t *testing.T) {
 func TestPartsWithDifferentFlagsRefuseToRun(t *testing.T) {
 	require.ErrorContains(t, runParts(t, func(config Config, m *meeting) error {
 		config.Seed += uint64(config.Part / 2)
-		_, err := m.agree(t.Context(), config)
+		_, err := m.agree(t.Context(), config, newTerms(config))
 		return err
 	}), "same flags")
 }
 
 func TestAPartThatStopsEndsTheOthers(t *testing.T) {
 	require.NoError(t, runParts(t, func(config Config, m *meeting) error {
-		if _, err := m.agree(t.Context(), config); err != nil || config.Part == 1 {
+		if _, err := m.agree(t.Context(), config, newTerms(config)); err != nil || config.Part == 1 {
 			return err
 		}
 		if _, err := m.commonTime(t.Context(), "readiness"); err == nil {

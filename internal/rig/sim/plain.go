@@ -44,7 +44,7 @@ func (t *plainTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Header.Del("Accept")
 	for range t.nodes {
 		r.Host = t.nodes[t.turn.Add(1)%uint64(len(t.nodes))]
-		if t.hosts[r.Host].refusedLately() == nil {
+		if t.hosts[r.Host].RefusedLately() == nil {
 			break
 		}
 	}
@@ -56,18 +56,27 @@ func (t *plainTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 func readPlainPage(ctx context.Context, c *client.Client, query client.QueryRequest) (size int, next string, err error) {
 	var page skimmer
 	err = c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: &query}, &page)
-	return page.size, page.Next, err
+	return page.size, page.next, err
 }
 
 // skimmer takes a page in one Write, and leaves its reservations undecoded.
 type skimmer struct {
-	Next string
+	next string
 	size int
 }
 
-func (s *skimmer) Write(page []byte) (int, error) {
-	if s.size = len(page); bytes.Contains(page[bytes.LastIndexByte(page, ']')+1:], []byte(`"next"`)) {
-		return len(page), json.Unmarshal(page, s)
+func (s *skimmer) Write(page []byte) (_ int, err error) {
+	s.size = len(page)
+	s.next, err = nextPage(page)
+	return len(page), err
+}
+
+// nextPage returns the member next of a page in JSON.
+func nextPage(page []byte) (string, error) {
+	if !bytes.Contains(page[bytes.LastIndexByte(page, ']')+1:], []byte(`"next"`)) {
+		return "", nil
 	}
-	return len(page), nil
+	var read struct{ Next string }
+	err := json.Unmarshal(page, &read)
+	return read.Next, err
 }

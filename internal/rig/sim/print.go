@@ -14,6 +14,7 @@ func (r *Result) Print(w io.Writer) {
 	sayf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
 	sayf("%s at scale %g, seed %d, %v, with the %s client\n", r.Scenario, r.Scale, r.Seed, r.Duration, r.Client)
 	printGroups(w, "class", r.Classes)
+	printGroups(w, "via the Go client", r.ViaGoClient)
 	printGroups(w, "provider", r.Providers)
 	r.printMetros(w)
 	timings := []string{"timing\t" + meter.Columns}

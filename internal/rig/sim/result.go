@@ -70,6 +70,7 @@ type sample struct {
 	Provider, Metro  uint8
 	Retries          uint8
 	Refused, Crosses bool
+	ViaClient        bool // it went through the Go client, as most of its kind do not
 }
 
 // measurement is what load machines saw. Those of several merge without loss.
@@ -136,6 +137,8 @@ type Result struct {
 	// Failed counts failed requests and timings, except at lost providers.
 	Failed  int     `json:"failed"`
 	Classes []Group `json:"classes"`
+	// ViaGoClient has again those plans, queries and reports that went through the Go client itself.
+	ViaGoClient []Group `json:"via_go_client,omitempty"`
 	// Providers has the scenario's own classes, for each provider.
 	Providers []Group `json:"providers,omitempty"`
 	// Metros and HoldThrough are for the nation. The latter runs from the weather hold's start to its last answer.
@@ -250,6 +253,9 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	r.Lateness = lateness(m.Samples)
 	r.addClasses(surviving)
 	r.addSeconds(surviving)
+	if config.ViaClient > 1 {
+		r.addViaClient(surviving)
+	}
 	if config.Scenario == Nation {
 		r.addMetros(surviving)
 	}
@@ -286,6 +292,22 @@ func (r *Result) addClasses(samples []sample) {
 	for _, g := range r.Classes {
 		r.Failed += g.Failed
 	}
+}
+
+func (r *Result) addViaClient(samples []sample) {
+	var plans, queries, reports tally
+	for i := range samples {
+		switch s := &samples[i]; {
+		case !s.ViaClient || s.Verb == cancelled:
+		case s.Class <= corridor:
+			plans.add(s)
+		case s.Class <= hubQuery:
+			queries.add(s)
+		case s.Class == report:
+			reports.add(s)
+		}
+	}
+	r.ViaGoClient = slices.DeleteFunc([]Group{plans.group("plan"), queries.group("query"), reports.group("report")}, func(g Group) bool { return g.Count == 0 })
 }
 
 func (r *Result) addSeconds(samples []sample) {

@@ -1,0 +1,135 @@
+package sender
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/compact"
+	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rig/sim/echo"
+)
+
+func connect(t *testing.T, config Config, urls ...string) *Sender {
+	provider := client.PoolProvider{ID: "p"}
+	for i, url := range urls {
+		provider.Nodes = append(provider.Nodes, client.PoolNode{Name: fmt.Sprint("p-", i), URL: url})
+	}
+	config.PerNode = 4
+	c, err := Connect(provider, config)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c.As("operator", "secret")
+}
+
+// scripted starts two nodes that give these statuses in turn, and hang up for a 0. seen describes their requests.
+func scripted(t *testing.T, statuses ...int) (urls []string, seen func() []string) {
+	var mu sync.Mutex
+	var requests []string
+	names := map[string]int{"": 0}
+	for node := range 2 {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			mu.Lock()
+			defer mu.Unlock()
+			body, _ := io.ReadAll(r.Body)
+			h := r.Header.Get
+			if _, known := names[h(client.CallHeader)]; !known {
+				names[h(client.CallHeader)] = len(names)
+			}
+			requests = append(requests, fmt.Sprintf("node %d: %s %s %s %s %s accepts %q, call %d, basis %q, repeats %q", node, r.Method, r.URL, body,
+				h("Authorization"), h("If-Match"), h("Accept"), names[h(client.CallHeader)], h(client.BasisHeader), h(client.RepeatsHeader)))
+			status := statuses[len(requests)-1]
+			if status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			w.Header().Set(client.BasisHeader, fmt.Sprint(100+len(requests)))
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"error":{"code":"scripted"}}`)
+		}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	return urls, func() []string {
+		mu.Lock()
+		defer mu.Unlock()
+		return requests
+	}
+}
+
+func TestNodesSeeTheSameTriesAsFromTheGoClient(t *testing.T) {
+	for _, statuses := range [][]int{
+		{425, 200, 409},
+		{425, 503, 429, 200, 200},
+		{425, 504, 425, 503, 200, 200},
+		{425, 0, 200, 404},
+		{0, 425, 200, 400},
+	} {
+		urls, wanted := scripted(t, statuses...)
+		c, err := client.New(client.Config{URLs: urls, Token: "secret"})
+		require.NoError(t, err)
+		urls, got := scripted(t, statuses...)
+		s := connect(t, Config{RetryFor: time.Minute}, urls...)
+		for range 2 {
+			wantErr := c.Do(t.Context(), client.Request{Method: http.MethodPut, Path: "/v1/flights/f~1", IfMatch: "t", Body: []byte("{}")}, nil)
+			answered := false
+			_, err := s.Do(t.Context(), Request{Method: http.MethodPut, Path: "/v1/flights/f~1", IfMatch: "t", Body: []byte("{}")}, func(int, []byte) { answered = true })
+			require.Equal(t, client.StatusOf(wantErr) == http.StatusBadRequest, err != nil)
+			require.Equal(t, err == nil, answered)
+		}
+		require.Len(t, got(), len(statuses))
+		require.Equal(t, wanted(), got())
+	}
+}
+
+func TestAPlainSenderTakesNodesInTurnWithNoHeaderOfOurs(t *testing.T) {
+	urls, seen := scripted(t, 200, 503, 200)
+	s := connect(t, Config{Plain: true, RetryFor: time.Minute}, urls...)
+	for want := range 2 {
+		retries, err := s.Do(t.Context(), Request{Method: http.MethodDelete, Path: "/v1/flights/f", TakesCompact: true}, func(int, []byte) {})
+		require.NoError(t, err)
+		require.Equal(t, want, retries)
+	}
+	for i, request := range seen() {
+		require.Regexp(t, regexp.MustCompile(fmt.Sprintf(`^node %d: .* accepts "", call 0, basis "", repeats ""$`, (i+1)%2)), request)
+	}
+}
+
+func TestATryWithNoAnswerIsRecordedAndOneThatReachedNobodyIsNot(t *testing.T) {
+	urls, _ := scripted(t, 0)
+	closed := httptest.NewServer(nil)
+	closed.Close()
+	for url, unknown := range map[string]int{urls[0]: 1, closed.URL: 0} {
+		recorder := check.NewRecorder()
+		_, err := connect(t, Config{Recorder: recorder}, url).Do(t.Context(), Request{Method: http.MethodDelete, Path: "/v1/flights/f"}, nil)
+		require.Error(t, err)
+		require.Equal(t, unknown, check.Judge(recorder.History(), check.Options{}).Unknown)
+	}
+}
+
+// BenchmarkQuery counts the server's allocations too.
+func BenchmarkQuery(b *testing.B) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	defer listener.Close()
+	go func() { _ = new(echo.Server).Serve(listener) }()
+	recorder := check.NewRecorder()
+	recorder.Postpone(1 << 30)
+	c, err := Connect(client.PoolProvider{Nodes: []client.PoolNode{{URL: "http://" + listener.Addr().String()}}}, Config{PerNode: 1, Recorder: recorder})
+	require.NoError(b, err)
+	s, request := c.As("operator", "secret"), Request{Method: http.MethodPost, Path: "/v1/query", Body: []byte{compact.Format}, TakesCompact: true}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := s.Do(b.Context(), request, func(int, []byte) {}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
