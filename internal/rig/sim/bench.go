@@ -104,6 +104,13 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, err
 	}
 	defer resume()
+	launched, err = parts.commonTime(ctx, "launched")
+	if err == nil && l.catchUp != nil {
+		err = l.catchUp(ctx, launched)
+	}
+	if err != nil {
+		return nil, err
+	}
 	resumeReading := recorder.Postpone(meter.HeapBudget() / 2)
 	start, err := parts.commonTime(ctx, "readiness")
 	if err != nil {

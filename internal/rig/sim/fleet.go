@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -105,6 +106,7 @@ func (l *Load) addFleet(ctx context.Context) error {
 	}
 	l.streams = append(l.streams, newBareStream(due, func(ctx context.Context, i int, s *sample) error { return f.report(ctx, i%len(f.drones), s) }))
 	l.launches, l.landings = append(l.launches, f.launch), append(l.landings, f.land)
+	l.catchUp = f.catchUp
 	l.lateStreams = append(l.lateStreams, f.turnover)
 	return nil
 }
@@ -122,12 +124,26 @@ func (f *fleet) add(number int, d drone) {
 	f.drones = append(f.drones, sorties)
 }
 
-// launch files and activates the flights that are under way when the run begins.
+// launch files and activates the flights that are under way at a time.
 func (f *fleet) launch(ctx context.Context, at time.Time) error {
 	began := time.Now()
 	f.launched = at
-	past := slices.IndexFunc(f.steps, func(s step) bool { return s.at > 0 })
-	for _, c := range []class{departure, activation} {
+	if err := f.catchUp(ctx, at); err != nil {
+		return err
+	}
+	f.config.sayf("launched %d drones in %.1f s", len(f.drones), time.Since(began).Seconds())
+	return nil
+}
+
+// catchUp takes the steps that are due by a time. A nation's launch takes so long that thousands fall due
+// meanwhile. If they all left as the run began, many an activation would overtake its filing.
+func (f *fleet) catchUp(ctx context.Context, to time.Time) error {
+	since := to.Sub(f.launched)
+	if since > launchAllowance {
+		return fmt.Errorf("the drones took %v to launch, and their flights allow for %v: use more parts", since.Round(time.Second), launchAllowance)
+	}
+	past := sort.Search(len(f.steps), func(i int) bool { return f.steps[i].at > since })
+	for _, c := range []class{departure, activation, landing} {
 		err := inParallel(ctx, past, func(ctx context.Context, i int) error {
 			if f.steps[i].class != c {
 				return nil
@@ -139,7 +155,6 @@ func (f *fleet) launch(ctx context.Context, at time.Time) error {
 		}
 	}
 	f.steps = f.steps[past:]
-	f.config.sayf("launched %d drones in %.1f s", len(f.drones), time.Since(began).Seconds())
 	return nil
 }
 

@@ -57,8 +57,10 @@ type Load struct {
 	issuing  sync.Mutex                                   // guards revoke
 	flights  [][]flight
 	// What is flown keeps real time. So launches are called just before the run, with a moment that all
-	// parts agree on, lateStreams once its start is known, and landings when its last request has returned.
+	// parts agree on, catchUp when all parts have launched, lateStreams once the start is known, and landings
+	// when its last request has returned.
 	launches    []func(ctx context.Context, at time.Time) error
+	catchUp     func(ctx context.Context, to time.Time) error // nil if there are no drones
 	lateStreams []func(start time.Time) *stream
 	landings    []func(context.Context) error
 
