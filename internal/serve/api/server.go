@@ -184,7 +184,10 @@ func New(config Config) *Server {
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
-		strangers: admission.New(1), handled: map[string]*Route{}, desk: restrictions.New(provider.WriterOf(config.Provider)),
+		strangers: admission.New(1), handled: map[string]*Route{},
+	}
+	if config.Provider != nil { // A server may carry only the routes of other packages.
+		s.desk = restrictions.New(provider.WriterOf(config.Provider))
 	}
 	s.scheduler.SpareDuring(config.Collecting)
 	s.stopping, s.stop = context.WithCancel(context.Background())
