@@ -1,8 +1,6 @@
 package provider_test
 
 import (
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,21 +73,5 @@ func TestAClosedFlightIsGoneWhateverBarsItsOperator(t *testing.T) {
 			w.fails(410, errorOf(a.Activate(w.ctx(), barred, "f", "")))
 			w.wait(time.Minute)
 		}
-	})
-}
-
-func TestAFilingWithNoVerdictCountsAsFiled(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		c := provider.Caller{Operator: "acme", Limits: client.Limits{FiledMiBPerDay: 1}}
-		a.IndexLog.Intercept(on(always[*index.Commit](providertest.LoseAnswer)))
-		for i := range 17 {
-			r := w.request(0.003 * float64(i))
-			r.Details = []byte(`{"a":"` + strings.Repeat("a", 60<<10) + `"}`)
-			_, _, err := a.File(w.asked(), c, strconv.Itoa(i), r)
-			w.fails(504, err)
-		}
-		a.IndexLog.Intercept(nil)
-		require.Contains(w, w.refused(403, a, c, "more", w.request(0.09)).Message, "filed_mib_per_day")
 	})
 }

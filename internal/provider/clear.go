@@ -115,17 +115,17 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if a.commit.Seal, err = p.firstSeal(c.Operator, id); err != nil {
 		return nil, false, err
 	}
-	release, err := p.countFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
+	release, err := p.Usage.CountFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err == nil {
 		defer release()
 	} else if e := p.index.Get(id); e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
 		return refuse(err)
 	}
-	if err := p.refuseOverFiled(ctx, c, &a.commit); err != nil {
+	if err := p.Usage.RefuseOverFiled(ctx, c, &a.commit); err != nil {
 		return refuse(err)
 	}
 	v, err := a.verdict(ctx)
-	p.countFiled(ctx, c, v, r)
+	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, len(r.Details))
 	if err != nil {
 		return nil, false, err
 	}

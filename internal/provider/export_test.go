@@ -16,8 +16,7 @@ func MissEveryDeadline(t *testing.T) {
 
 // TrackByHand returns a function that takes one turn of a new tracker, for a provider that has been closed.
 func (p *Provider) TrackByHand(t *testing.T) (turn func()) {
-	p.usage.stale.addAll()
-	p.withUsage(func(*usage) {})
+	p.Usage.Recount()
 	p.tracker = newTracker(p)
 	p.tracker.slow.ctx = t.Context()
 	p.index.Observe(&p.tracker.inbox)

@@ -142,7 +142,7 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.refuseSuspended(ctx, c, id); err != nil {
+	if err := p.Usage.RefuseSuspended(ctx, c, id); err != nil {
 		if e := p.index.Get(id); !isForbidden(err) || e == nil || !e.State.Flying() { // A repeat changes nothing.
 			return nil, p.unlessClosed(ctx, id, err)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/secret"
+	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -83,6 +84,8 @@ type Provider struct {
 	*logs.Pair
 	// Access says who may call, and with what rights.
 	Access *access.Gate
+	// Usage keeps each operator within its limits.
+	Usage *usage.Meter
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
@@ -106,7 +109,6 @@ type Provider struct {
 	news      newsroom
 	inCustody inCustody
 	tracker   *tracker
-	usage     usage
 	reviewer  reviewer
 	newRaw    newRaw
 
@@ -142,13 +144,14 @@ func New(config Config) (*Provider, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.Usage = usage.New(p.proposer, p.book, p.Pair, p.Access)
 	var stopBackups func()
 	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer()}, p.index, p.book)
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(attempts.AsDuty(context.Background()))
-	stopAccess, stopCounting := p.Access.Start(ctx, &p.duties, p.Backups, holdings{p}), p.countUsage(ctx)
+	stopAccess, stopCounting := p.Access.Start(ctx, &p.duties, p.Backups, p.Usage), p.Usage.Start(ctx, &p.duties)
 	stopReview, unfollowRaw := p.startReview(ctx), p.followRaw(ctx)
 	p.stop = func() {
 		stopBackups()

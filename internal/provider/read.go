@@ -7,14 +7,13 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// A page ends early once it has passed over this many ids.
-const (
-	pageRows = 20_000
-)
+// pageRows ends a page early, once it has passed over this many ids.
+const pageRows = 20_000
 
 // detailsTries is how often a read looks for details whose write may still be on its way.
 const detailsTries = 8
@@ -101,11 +100,7 @@ func (p *Provider) find(ctx context.Context, id index.ID) (*index.Entry, error) 
 	return p.archived(ctx, id)
 }
 
-func (p *Provider) owns(e *index.Entry) bool { return isFlightOf(p.id, e) }
-
-func isFlightOf(provider string, e *index.Entry) bool {
-	return e.Owner == provider && e.Source == index.FromFlight && e.Kind == index.Reservation
-}
+func (p *Provider) owns(e *index.Entry) bool { return records.IsFlightOf(p.id, e) }
 
 func (p *Provider) withDetails(ctx context.Context, flight string, e *index.Entry) (*Flight, error) {
 	record, err := p.records.Version(e.ID, e.Fingerprint)
@@ -213,4 +208,22 @@ func (p *Provider) indexed(c Caller, flight string) bool {
 	plain := p.secret.FlightID(c.Operator, flight)
 	branded := p.brand.On(plain)
 	return p.index.Get(branded) != nil || p.index.Get(plain) != nil || p.undoneNews(branded) != nil
+}
+
+// live returns the wanted entries that are in the local index's sky, by id.
+func (p *Provider) live(wanted func(*index.Entry) bool) (flights []*index.Entry) {
+	entries, _ := p.index.All()
+	for e := range entries {
+		if wanted(e) {
+			flights = append(flights, e)
+		}
+	}
+	return flights
+}
+
+// rememberName saves the name under which an operator has found a flight, if the book has lost it.
+func (p *Provider) rememberName(ctx context.Context, id index.ID, name records.Name) {
+	if record, err := p.records.Any(id); record == nil && err == nil {
+		_ = p.book.Do(ctx, book.Txn{Puts: records.KeepName(id, name)}) // The next read tries again.
+	}
 }

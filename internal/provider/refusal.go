@@ -50,11 +50,8 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 		}
 	}
 	if v.Outcome == index.Done { // What blocks a plan is worth knowing even to one who may not file it.
-		asked, err := p.weighFiling(ctx, c, commit.ID, commit.Priority, commit.Plans())
-		if err == nil && asked != (share{}) {
-			err = p.checkLimits(c, commit.ID, commit.Priority, asked, p.usage.holds.lingering(c.Operator, p.index.Seq()))
-		}
-		if err = cmp.Or(err, p.refuseOverFiled(ctx, c, commit), p.refuseOverQuota(v, commit)); err != nil {
+		err := p.Usage.CheckFiling(ctx, c, commit.ID, commit.Priority, commit.Plans()...)
+		if err = cmp.Or(err, p.Usage.RefuseOverFiled(ctx, c, commit), p.refuseOverQuota(v, commit)); err != nil {
 			return nil, err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -97,21 +96,6 @@ func TestARestoredCredentialIsRefusedUntilItIsConfirmed(t *testing.T) {
 			w.fails(401, use(since))
 		}
 	})
-}
-
-func TestRestoredLoginsAreRefusedUntilTheyAreSetAgain(t *testing.T) {
-	n, _, issuer, token := twoNodesAndALogin(t)
-	ctx := attempts.AsDuty(t.Context())
-	require.NoError(t, errorOf(n.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact"})))
-	var backup bytes.Buffer
-	require.NoError(t, n.Backups.Save(ctx, "test", &backup))
-	require.NoError(t, errorOf(n.Backups.RestoreFile(ctx, "test", &backup)))
-	require.ErrorContains(t, errorOf(n.Authenticate(ctx, token)), "yet to confirm")
-	restored, err := n.Logins(ctx, admin)
-	require.NoError(t, err)
-	require.True(t, restored.Unconfirmed)
-	require.NoError(t, errorOf(n.SetLogins(ctx, admin, restored)))
-	require.NoError(t, errorOf(n.Authenticate(ctx, token)))
 }
 
 // The index's cursor goes back when its log is cut short, and the book's watermark does not.

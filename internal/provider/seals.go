@@ -177,15 +177,13 @@ func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 
 // sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
 func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, error) {
-	if _, err := p.Unnamed(ctx); err != nil { // It waits for names that are on their way.
+	if _, err := p.Usage.Unnamed(ctx); err != nil { // It waits for names that are on their way.
 		return nil, err
 	}
 	operators := map[index.ID]string{}
-	p.withUsage(func(u *usage) {
-		for id, flight := range u.flights {
-			if e := p.index.Get(id); e != nil && p.owns(e) {
-				operators[id] = flight.operator
-			}
+	p.Usage.Each(func(id index.ID, operator string) {
+		if e := p.index.Get(id); e != nil && p.owns(e) {
+			operators[id] = operator
 		}
 	})
 	// A secret withdraws a cancelled flight's hazards. These come second, since a flight may be cancelled meanwhile.

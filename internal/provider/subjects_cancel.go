@@ -1,9 +1,10 @@
 package provider
 
-// This file cancels a standard intent for its provider. An intent leaves no tombstone, so the book
+// This file shows standard intents to their provider, and cancels one for it. An intent leaves no tombstone, so the book
 // first notes the version that is to go, and a repeat that finds the intent gone is answered from that note.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -55,7 +56,7 @@ func (p *Provider) cancelIntent(ctx context.Context, asked index.ID, owned *Owne
 	noting, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
 	_ = p.book.Do(noting, book.Txn{Puts: p.note(cancellationName(asked), value), Urgent: true}) // The cancellation matters more.
-	if err := (*p.usage.intents.Load()).Cancel(ctx, e.ID, e.Token); err != nil {
+	if err := p.Usage.CancelIntent(ctx, e.ID, e.Token); err != nil {
 		return nil, Explain(err)
 	}
 	return p.cancelledIntent(ctx, lineage, e)
@@ -67,4 +68,46 @@ func (p *Provider) cancelledIntent(ctx context.Context, lineage Lineage, last *i
 	closed.State, closed.Version, closed.Cursor = index.Cancelled, closed.Version+1, p.index.Cursor()
 	certified, err := lineage.Certified(ctx, &closed)
 	return &Flight{ID: last.ID.String(), Entry: &closed, Legs: p.legs(last), Certified: certified}, err
+}
+
+// intentAsFlight describes the standard intent that has this id, or whose hazard has. It returns nil if this provider has none.
+func (p *Provider) intentAsFlight(ctx context.Context, lineage Lineage, id index.ID) (*Owned, error) {
+	if e := p.index.Get(id); e != nil {
+		id = cmp.Or(e.Flight, id)
+	}
+	e, operator := p.index.Get(id), p.Usage.OperatorOfIntent(id)
+	if e == nil || operator == "" {
+		return nil, nil
+	}
+	standing, err := p.index.Reader(ctx).Standing(e)
+	if err != nil {
+		return nil, ErrTooLong
+	}
+	f := &Flight{ID: id.String(), Entry: p.index.Whole(e), Legs: p.legs(e), Standing: standing}
+	if f.Certified, err = lineage.Certified(ctx, e); err != nil {
+		return nil, unavailable(thePool, err)
+	}
+	return &Owned{operator, f}, nil
+}
+
+// intentsOf is Flights for a subject. Only live intents are kept, and each is named by its id.
+func (p *Provider) intentsOf(ctx context.Context, lineage Lineage, operator string, l Listing) (flights []*Flight, next string, err error) {
+	size := 0
+	for _, e := range p.live(func(e *index.Entry) bool {
+		return e.Source == index.FromStandard && e.Flight == index.ID{} && p.Usage.Counts(e)
+	}) {
+		if e.ID.String() <= l.Page || p.Usage.NameOfIntent(e.ID) != operator {
+			continue
+		}
+		if len(flights) == l.Limit || size >= records.PageBytes {
+			return flights, flights[len(flights)-1].ID, nil
+		}
+		owned, err := p.intentAsFlight(ctx, lineage, e.ID)
+		if err != nil {
+			return nil, "", err
+		} else if owned != nil {
+			flights, size = append(flights, owned.Flight), size+owned.Entry.Plan.SizeBytes()
+		}
+	}
+	return flights, "", nil
 }

@@ -151,7 +151,7 @@ func (s *Steps) Changed(c index.Change) {
 	s.mu.Lock()
 	s.dates.note(c.Cursor, at)
 	s.mu.Unlock()
-	if isFlightOf(s.provider, e) {
+	if records.IsFlightOf(s.provider, e) {
 		s.add(&heldStep{old: c.Old, entry: e, at: at, atLatest: atLatest})
 	}
 }

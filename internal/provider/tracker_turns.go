@@ -20,7 +20,7 @@ const (
 // workFor names whose share a search about an entry comes out of: its operator's, or
 // else that of its provider's entries of that kind.
 func (t *tracker) workFor(e *index.Entry) string {
-	return cmp.Or(t.p.usage.operatorOf(cmp.Or(e.Flight, e.ID)), e.Owner+" "+e.Kind.String())
+	return cmp.Or(t.p.Usage.OperatorOf(cmp.Or(e.Flight, e.ID)), e.Owner+" "+e.Kind.String())
 }
 
 // lookUnderLater queues an entry, which may be nil, that has come or gone.
@@ -61,7 +61,7 @@ func (t *tracker) tellStale() (all bool) {
 	all = true
 	worked, waiting := map[string]time.Duration{}, len(t.stale)
 	for id := range t.stale {
-		operator, before := t.p.usage.operatorOf(id), t.worked
+		operator, before := t.p.Usage.OperatorOf(id), t.worked
 		if worked[operator] >= turnWork {
 			all = false
 			continue

@@ -58,13 +58,13 @@ func (t *tracker) beginWaits(waits []*newsWait, staleIsWhole bool) {
 	}
 	if !staleIsWhole {
 		for _, own := range t.p.live(t.p.owns) {
-			if byOperator[t.p.usage.operatorOf(own.ID)] != nil {
+			if byOperator[t.p.Usage.OperatorOf(own.ID)] != nil {
 				t.stale[own.ID] = struct{}{}
 			}
 		}
 	}
 	expect := func(id index.ID, tooEarly *slowFlags) {
-		for _, w := range byOperator[t.p.usage.operatorOf(id)] {
+		for _, w := range byOperator[t.p.Usage.OperatorOf(id)] {
 			w.flights[id] = tooEarly
 		}
 	}

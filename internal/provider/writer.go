@@ -101,7 +101,7 @@ func (w Writer) MayCertify(ctx context.Context, id index.ID, repeats func(*index
 
 // RefuseSuspended refuses a caller that is suspended.
 func (w Writer) RefuseSuspended(ctx context.Context, c Caller) error {
-	return w.p.refuseSuspended(ctx, c, index.ID{})
+	return w.p.Usage.RefuseSuspended(ctx, c, index.ID{})
 }
 
 // Fingerprint is the keyed hash of a request for id.

@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/restrictions"
+	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -54,6 +55,7 @@ type Pool struct {
 type Node struct {
 	*provider.Provider
 	*access.Gate
+	*usage.Meter
 	*restrictions.Desk
 	Name        string
 	Credentials client.PoolCredentials
@@ -171,7 +173,7 @@ func (n *Node) Restart(t testing.TB) {
 	var err error
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
-	n.Gate = n.Access
+	n.Gate, n.Meter = n.Access, n.Usage
 	n.Desk = restrictions.New(provider.WriterOf(n.Provider))
 	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
 }

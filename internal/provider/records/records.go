@@ -162,3 +162,8 @@ func (s Store) Flights(operator, after string, visit func(flight string, closed 
 	}
 	return err
 }
+
+// IsFlightOf reports whether an entry is one of a provider's flights, and so has records in its book.
+func IsFlightOf(provider string, e *index.Entry) bool {
+	return e.Owner == provider && e.Source == index.FromFlight && e.Kind == index.Reservation
+}

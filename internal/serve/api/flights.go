@@ -182,7 +182,7 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit})
 	var unnamed []index.ID
 	if err == nil && next == "" {
-		unnamed, err = s.provider.Unnamed(ctx)
+		unnamed, err = s.provider.Usage.Unnamed(ctx)
 	}
 	if err != nil {
 		return err

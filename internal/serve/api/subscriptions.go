@@ -58,7 +58,7 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 }
 
 func (c *Call) subscriptionWriter() feed.Writer {
-	return c.server.provider.SubscriptionWriter(c.Caller, feed.KeysOf(c.Caller.Subscriber()))
+	return c.server.provider.Usage.SubscriptionWriter(c.Caller, feed.KeysOf(c.Caller.Subscriber()))
 }
 
 func (s *Server) getSubscription(ctx context.Context, c *Call) error {

@@ -1,6 +1,6 @@
 package f3548
 
-// This file lets a provider see and cancel its subjects' intents, as a provider.Intents.
+// This file lets a provider see and cancel its subjects' intents, as a usage.Intents.
 
 import (
 	"context"
@@ -13,10 +13,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
-// SubjectOf implements provider.Intents.
+// SubjectOf implements usage.Intents.
 func (s *Server) SubjectOf(id index.ID) string { return s.Registry.Manager(id) }
 
-// Cancel implements provider.Intents.
+// Cancel implements usage.Intents.
 func (s *Server) Cancel(ctx context.Context, id index.ID, token index.Token) error {
 	r := s.Registry.Reference(id)
 	if r == nil || r.Token != token {

@@ -31,6 +31,7 @@ import (
 	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/serve/api"
@@ -49,7 +50,7 @@ type Config struct {
 	// Proposer is the native API's too, so that both APIs draw on one share of the provider's rate.
 	Proposer *attempts.Proposer
 	// Subjects, if set, keeps each subject within its limits.
-	Subjects *provider.Provider
+	Subjects *usage.Meter
 	// Network carries writes to a node of their manager's provider.
 	Network replica.Network
 	// Notifies reports whether this is the one node of its provider that sends notifications.

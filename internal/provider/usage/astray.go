@@ -1,4 +1,4 @@
-package provider
+package usage
 
 // This file counts the sky of standard intents that are off nominal.
 //
@@ -35,45 +35,45 @@ func shareOf(e *index.Entry) (_ share, astray int64) {
 
 // CountOffNominal is CountIntent for a Nonconforming or Contingent one. It needs no majority
 // of the book, unless the intent takes far more sky than a stray drone needs.
-func (p *Provider) CountOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
-	if release, err = p.countOffNominal(ctx, subject, id, plan); err == nil {
+func (m *Meter) CountOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
+	if release, err = m.countOffNominal(ctx, subject, id, plan); err == nil {
 		return release, nil
 	}
-	if err := p.Fresh(ctx); err != nil { // This node may not yet have heard of its activation.
+	if err := m.logs.Fresh(ctx); err != nil { // This node may not yet have heard of its activation.
 		return nil, err
 	}
-	return p.countOffNominal(ctx, subject, id, plan)
+	return m.countOffNominal(ctx, subject, id, plan)
 }
 
-func (p *Provider) countOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
+func (m *Meter) countOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
 	asked, _ := index.Held(plan)
-	e, beyondPlan := p.index.Get(id), asked
+	e, beyondPlan := m.index.Get(id), asked
 	if e != nil && e.Kind == index.Reservation {
 		beyondPlan -= e.HeldM2Hours()
 	}
-	if beyondPlan <= sparedM2Hours && e != nil && e.InAir(p.now()) {
+	if beyondPlan <= sparedM2Hours && e != nil && e.InAir(m.proposer.Time()) {
 		return func() {}, nil
 	}
-	operator, err := p.Access.LocalOperator(access.SubjectPrefix + subject)
+	operator, err := m.operators.LocalOperator(access.SubjectPrefix + subject)
 	if err != nil {
 		return nil, err
 	}
-	c := Caller{Operator: operator.Name, Limits: client.Limits{HeldKm2Hours: operator.Limits.HeldKm2Hours}, Suspended: operator.Suspended}
+	c := access.Caller{Operator: operator.Name, Limits: client.Limits{HeldKm2Hours: operator.Limits.HeldKm2Hours}, Suspended: operator.Suspended}
 	if beyondPlan > sparedM2Hours {
-		return p.countIntent(ctx, c, id, 1, plan) // It may go as far past the limit as an emergency.
+		return m.countIntent(ctx, c, id, 1, plan) // It may go as far past the limit as an emergency.
 	}
 	if e != nil {
-		has, _ := index.Held(p.index.Whole(e).Plan)
+		has, _ := index.Held(m.index.Whole(e).Plan)
 		asked -= has
 	}
-	return p.takeAstray(ctx, c, id, max(asked, 0))
+	return m.takeAstray(ctx, c, id, max(asked, 0))
 }
 
 // takeAstray counts more sky off nominal until release is called, or refuses it. A suspended subject has only sparedM2Hours.
 // As with a hold, a write that may still land by then counts for holdLife.
-func (p *Provider) takeAstray(ctx context.Context, c Caller, id index.ID, m2Hours int64) (release func(), err error) {
+func (m *Meter) takeAstray(ctx context.Context, c access.Caller, id index.ID, m2Hours int64) (release func(), err error) {
 	barred, own := false, &astrayHold{c.Operator, id, m2Hours}
-	p.withUsage(func(u *usage) {
+	m.withTally(func(u *tally) {
 		astray, limit := u.astray[c.Operator]+u.holds.astrayWith(own), int64(c.Limits.HeldKm2Hours)*1e6
 		switch {
 		case m2Hours == 0:
@@ -86,10 +86,10 @@ func (p *Provider) takeAstray(ctx context.Context, c Caller, id index.ID, m2Hour
 		}
 	})
 	if barred {
-		err = p.refuseSuspended(ctx, c, index.ID{})
+		err = m.RefuseSuspended(ctx, c, index.ID{})
 	}
 	drop := func() {
-		p.withUsage(func(u *usage) {
+		m.withTally(func(u *tally) {
 			u.holds.astray = slices.DeleteFunc(u.holds.astray, func(h *astrayHold) bool { return h == own })
 		})
 	}

@@ -1,9 +1,10 @@
-package provider_test
+package usage_test
 
 import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,9 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // fileUntilRefused files flights of one operator in places of their own, and returns how many were cleared.
@@ -111,5 +114,21 @@ func TestWhatAnOperatorHasFiledCountsAtEveryNodeAndAfterARestart(t *testing.T) {
 		}
 		w.wait(30 * time.Minute)
 		w.file(nodes[1], acme, "later", w.request(-0.05))
+	})
+}
+
+func TestAFilingWithNoVerdictCountsAsFiled(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		c := provider.Caller{Operator: "acme", Limits: client.Limits{FiledMiBPerDay: 1}}
+		a.IndexLog.Intercept(on(always[*index.Commit](providertest.LoseAnswer)))
+		for i := range 17 {
+			r := w.request(0.003 * float64(i))
+			r.Details = []byte(`{"a":"` + strings.Repeat("a", 60<<10) + `"}`)
+			_, _, err := a.File(w.asked(), c, strconv.Itoa(i), r)
+			w.fails(504, err)
+		}
+		a.IndexLog.Intercept(nil)
+		require.Contains(w, w.refused(403, a, c, "more", w.request(0.09)).Message, "filed_mib_per_day")
 	})
 }

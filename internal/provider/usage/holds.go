@@ -1,4 +1,4 @@
-package provider
+package usage
 
 // This file keeps filings that are under way at several nodes from passing an operator's limit together.
 //
@@ -16,8 +16,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -59,12 +61,12 @@ type holds struct {
 	turns uint64
 	byKey map[string]hold
 
-	// astray is this node's alone, and needs the lock of its usage.
+	// astray is this node's alone, and needs the lock of its tally.
 	astray []*astrayHold
 }
 
-func (p *Provider) watchHolds() (stop func()) {
-	h := &p.usage.holds
+func (m *Meter) watchHolds() (stop func()) {
+	h := &m.tally.holds
 	h.byKey = map[string]hold{}
 	add := func(key string, value []byte, turn uint64) bool {
 		next := hold{turn: turn, arrived: time.Now()}
@@ -73,13 +75,13 @@ func (p *Provider) watchHolds() (stop func()) {
 		}
 		return true
 	}
-	return p.book.Watch(holdsPrefix, func(e book.Event) {
+	return m.book.Watch(holdsPrefix, func(e book.Event) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		var release holdRelease
 		switch {
 		case e.Reset: // A book that cannot be read stops the node.
-			_ = p.book.Scan(book.Prefix(holdPrefix), func(key string, value []byte) bool { return add(key, value, 0) })
+			_ = m.book.Scan(book.Prefix(holdPrefix), func(key string, value []byte) bool { return add(key, value, 0) })
 		case e.Deleted:
 		case strings.HasPrefix(e.Key, holdPrefix):
 			h.turns++
@@ -127,8 +129,8 @@ func (h *holds) asked(operator string, seq uint64, counts func(key string, held 
 func (h hold) shownBy(seq uint64) bool { return h.releasedAt != 0 && h.releasedAt <= seq }
 
 // dropHolds forgets the holds that no longer count, and releases those that nobody else has.
-func (p *Provider) dropHolds() {
-	h, seq := &p.usage.holds, p.index.Seq()
+func (m *Meter) dropHolds() {
+	h, seq := &m.tally.holds, m.index.Seq()
 	var abandoned []string
 	h.mu.Lock()
 	maps.DeleteFunc(h.byKey, func(key string, held hold) bool {
@@ -140,56 +142,56 @@ func (p *Provider) dropHolds() {
 	})
 	h.mu.Unlock()
 	for _, key := range abandoned {
-		p.releaseHold(key)
+		m.releaseHold(key)
 	}
 }
 
 // releaseHold tells every node to count a hold only until its index is as far as this one's.
 // If that word is lost, the hold lapses.
-func (p *Provider) releaseHold(key string) {
-	done, h := holdRelease{key, p.index.Seq()}, &p.usage.holds
+func (m *Meter) releaseHold(key string) {
+	done, h := holdRelease{key, m.index.Seq()}, &m.tally.holds
 	value, _ := json.Marshal(done)
 	h.mu.Lock()
 	h.release(done)
 	h.mu.Unlock()
-	_, _ = p.book.Submit(book.Txn{Deletes: []string{key}, Puts: []book.Put{{Key: releaseKey, Value: value}}, Urgent: true})
+	_, _ = m.book.Submit(book.Txn{Deletes: []string{key}, Puts: []book.Put{{Key: releaseKey, Value: value}}, Urgent: true})
 }
 
 // takeHold holds a filing's share until release is called, or refuses it.
 // If the filing may still land by then, its hold is left to lapse.
-func (p *Provider) takeHold(ctx context.Context, c Caller, id index.ID, priority int, asked share) (release func(), err error) {
+func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, priority int, asked share) (release func(), err error) {
 	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
-	if err := p.proposer.AwaitPresent(ctx); err != nil {
-		return nil, Explain(err)
+	if err := m.proposer.AwaitPresent(ctx); err != nil {
+		return nil, fail.Explain(err)
 	}
 	key := holdPrefix + rand.Text()
 	value, _ := json.Marshal(holdRecord{c.Operator, id, asked.m2Hours, asked.bytes}) // It holds only text and numbers.
-	pending, err := p.book.Submit(book.Txn{Puts: []book.Put{{Key: key, Value: value}}, Urgent: priority > 0})
+	pending, err := m.book.Submit(book.Txn{Puts: []book.Put{{Key: key, Value: value}}, Urgent: priority > 0})
 	if err != nil {
-		return nil, unavailable(theBook, err)
+		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	release = func() {
 		if !attempts.MayStillLand(ctx) {
-			p.releaseHold(key)
+			m.releaseHold(key)
 		}
 	}
 	if err := pending.Wait(ctx); err != nil {
-		p.releaseHold(key)
-		return nil, unavailable(theBook, err)
+		m.releaseHold(key)
+		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	for began, fresh := time.Now(), false; ; attempts.Pause(ctx, 10*time.Millisecond) {
 		// The holds are read first, so that none passes unseen from them to the index.
-		err := p.checkLimits(c, id, priority, asked, p.usage.holds.before(key, c.Operator, p.index.Seq()))
+		err := m.checkLimits(c, id, priority, asked, m.tally.holds.before(key, c.Operator, m.index.Seq()))
 		switch {
 		case err == nil:
 			return release, nil
 		case !fresh: // This node may not yet have heard of a cancellation.
-			fresh, err = true, p.Fresh(ctx)
-		case time.Since(began) < holdPatience && ctx.Err() == nil && p.checkLimits(c, id, priority, asked, nil) == nil:
+			fresh, err = true, m.logs.Fresh(ctx)
+		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, nil) == nil:
 			err = nil
 		}
 		if err != nil {
-			p.releaseHold(key)
+			m.releaseHold(key)
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
-package provider_test
+package access_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -65,4 +66,19 @@ func TestANodeThatLagsDoesNotShowSecretsToALoginThatHasBecomeReadOnly(t *testing
 	require.NoError(t, err)
 	require.False(t, caller.ReadOnly)
 	require.Error(t, confirm(ctx))
+}
+
+func TestRestoredLoginsAreRefusedUntilTheyAreSetAgain(t *testing.T) {
+	n, _, issuer, token := twoNodesAndALogin(t)
+	ctx := attempts.AsDuty(t.Context())
+	require.NoError(t, errorOf(n.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact"})))
+	var backup bytes.Buffer
+	require.NoError(t, n.Backups.Save(ctx, "test", &backup))
+	require.NoError(t, errorOf(n.Backups.RestoreFile(ctx, "test", &backup)))
+	require.ErrorContains(t, errorOf(n.Authenticate(ctx, token)), "yet to confirm")
+	restored, err := n.Logins(ctx, admin)
+	require.NoError(t, err)
+	require.True(t, restored.Unconfirmed)
+	require.NoError(t, errorOf(n.SetLogins(ctx, admin, restored)))
+	require.NoError(t, errorOf(n.Authenticate(ctx, token)))
 }

@@ -1,4 +1,4 @@
-package provider
+package usage
 
 // This file keeps one operator from filling its provider's disks.
 //
@@ -14,9 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -45,7 +47,7 @@ type draining struct {
 
 // plus returns the count at a later time, with more bytes and their limit.
 func (d draining) plus(more draining, now int64) draining {
-	left := more.Bytes + max(0, d.Bytes-float64(more.Limit)*(1<<20)*float64(max(0, now-d.At))/float64(24*3600*second))
+	left := more.Bytes + max(0, d.Bytes-float64(more.Limit)*(1<<20)*float64(max(0, now-d.At))/float64((24*time.Hour).Microseconds()))
 	if more.Limit < max(d.Limit, more.highest) { // A lower limit leaves a drone in the air half of its room beyond it.
 		limit := int64(more.Limit) << 20
 		left = min(left, float64(limit+index.Allowance(limit, 1))/2)
@@ -54,7 +56,7 @@ func (d draining) plus(more draining, now int64) draining {
 }
 
 // add counts more bytes against a caller, and returns those that are unsaved.
-func (f *filed) add(c Caller, bytes int) draining {
+func (f *filed) add(c access.Caller, bytes int) draining {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.unsaved == nil {
@@ -66,24 +68,24 @@ func (f *filed) add(c Caller, bytes int) draining {
 }
 
 // saveFiled adds this node's counts to the book's. One whose write gets no answer may be added twice.
-func (p *Provider) saveFiled(ctx context.Context) {
+func (m *Meter) saveFiled(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
-	f := &p.usage.filed
+	f := &m.tally.filed
 	f.mu.Lock()
 	unsaved := maps.Clone(f.unsaved)
 	f.mu.Unlock()
 	for operators := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), records.BatchRecords) {
-		err := p.RetryBook(ctx, func() (txn book.Txn, _ error) {
+		err := m.logs.RetryBook(ctx, func() (txn book.Txn, _ error) {
 			for _, operator := range operators {
 				key := filedPrefix + operator
-				record, _, err := p.book.Get(key)
+				record, _, err := m.book.Get(key)
 				if err != nil {
 					return txn, err
 				}
 				var saved draining
-				_ = json.Unmarshal(record, &saved)                               // If there is none, nothing was filed.
-				value, _ := json.Marshal(saved.plus(unsaved[operator], p.now())) // Its numbers are finite.
+				_ = json.Unmarshal(record, &saved)                                         // If there is none, nothing was filed.
+				value, _ := json.Marshal(saved.plus(unsaved[operator], m.proposer.Time())) // Its numbers are finite.
 				txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(key, record)), append(txn.Puts, book.Put{Key: key, Value: value})
 			}
 			return txn, nil
@@ -103,25 +105,25 @@ func (p *Provider) saveFiled(ctx context.Context) {
 	}
 }
 
-// refuseOverFiled refuses a commit of an operator that has filed its limit. A drone in the air has
+// RefuseOverFiled refuses a commit of an operator that has filed its limit. A drone in the air has
 // the same room beyond it as an emergency, and a repeat adds nothing.
-func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.Commit) error {
+func (m *Meter) RefuseOverFiled(ctx context.Context, c access.Caller, commit *index.Commit) error {
 	if c.Limits.FiledMiBPerDay == 0 {
 		return nil
 	}
 	var saved draining
-	if err := p.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
+	if err := m.logs.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
 		return err
 	}
-	count, limit := int64(saved.plus(p.usage.filed.add(c, 0), p.now()).Bytes), int64(c.Limits.FiledMiBPerDay)<<20
+	count, limit := int64(saved.plus(m.tally.filed.add(c, 0), m.proposer.Time()).Bytes), int64(c.Limits.FiledMiBPerDay)<<20
 	if count <= limit {
 		return nil
 	}
-	if err := p.Fresh(ctx); err != nil {
+	if err := m.logs.Fresh(ctx); err != nil {
 		return err
 	}
-	e, priority := p.index.Get(commit.ID), commit.Priority
-	if e != nil && e.InAir(p.now()) {
+	e, priority := m.index.Get(commit.ID), commit.Priority
+	if e != nil && e.InAir(m.proposer.Time()) {
 		priority = max(priority, 1)
 	}
 	if count <= index.Allowance(limit, priority) || e != nil && commit.Repeats(e) {
@@ -130,8 +132,8 @@ func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.
 	return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
 }
 
-// countFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.
-func (p *Provider) countFiled(ctx context.Context, c Caller, v *index.Verdict, r *Request) {
+// CountFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.
+func (m *Meter) CountFiled(ctx context.Context, c access.Caller, v *index.Verdict, plan *geo.Plan, alternatives []*geo.Plan, detailsBytes int) {
 	var stored int64
 	switch {
 	case c.Limits.FiledMiBPerDay == 0:
@@ -139,11 +141,12 @@ func (p *Provider) countFiled(ctx context.Context, c Caller, v *index.Verdict, r
 	case v != nil && (v.Outcome == index.Created || v.Outcome == index.Done):
 		stored = v.Entry.StoredBytes()
 	case attempts.MayStillLand(ctx):
-		for _, plan := range r.commit().Plans() {
-			stored = max(stored, index.Stored(plan))
+		stored = index.Stored(plan)
+		for _, other := range alternatives {
+			stored = max(stored, index.Stored(other))
 		}
 	default:
 		return
 	}
-	p.usage.filed.add(c, recordBytes+int(stored)+len(r.Details))
+	m.tally.filed.add(c, recordBytes+int(stored)+detailsBytes)
 }

@@ -1,0 +1,133 @@
+package usage
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/fail"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// This file refuses a filing that would take its operator past a limit, or whose operator is suspended.
+
+// CountFiling counts a filing against its operator's limits until release is called, or
+// refuses it. It may take the operator no further past a limit than it already is.
+func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
+	asked, err := m.weighFiling(ctx, c, id, priority, plans)
+	if err != nil {
+		return nil, err
+	} else if c.Limits == (client.Limits{}) {
+		return func() {}, nil
+	}
+	return m.takeHold(ctx, c, id, priority, asked)
+}
+
+// CheckFiling is a dry run of CountFiling.
+func (m *Meter) CheckFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) error {
+	asked, err := m.weighFiling(ctx, c, id, priority, plans)
+	if err != nil || asked == (share{}) {
+		return err
+	}
+	return m.checkLimits(c, id, priority, asked, m.tally.holds.lingering(c.Operator, m.index.Seq()))
+}
+
+// weighFiling returns what a filing counts for, or refuses it by what its operator holds already.
+func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) (asked share, err error) {
+	if err := m.RefuseSuspended(ctx, c, id); err != nil || c.Limits == (client.Limits{}) {
+		return asked, err
+	}
+	asked = share{flights: 1}
+	for _, plan := range plans {
+		m2Hours, largestKm2 := index.Held(plan)
+		if limit := c.Limits.VolumeKm2; limit > 0 && largestKm2 > float64(limit) {
+			if err := m.logs.Fresh(ctx); err != nil {
+				return asked, err
+			} else if !m.holdsVolumeOf(id, largestKm2) {
+				return asked, OverLimit("volume_km2", limit)
+			}
+		}
+		asked = asked.atLeast(share{m2Hours: m2Hours, bytes: index.Stored(plan)})
+	}
+	if m.checkLimits(c, id, priority, asked, nil) != nil {
+		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
+		if err := m.logs.Fresh(ctx); err != nil {
+			return asked, err
+		}
+		if err := m.checkLimits(c, id, priority, asked, nil); err != nil {
+			return asked, err
+		}
+	}
+	return asked, nil
+}
+
+// holdsVolumeOf reports whether a flight's plan in force has a volume of at least some area.
+func (m *Meter) holdsVolumeOf(id index.ID, km2 float64) bool {
+	e := m.index.Get(id)
+	if e == nil || !m.Counts(e) || e.State.Closed() {
+		return false
+	}
+	_, largestKm2 := index.Held(e.Plan)
+	return km2 <= largestKm2
+}
+
+// checkLimits refuses a filing that would pass a limit, on top of its operator's live flights and of what others ask for.
+func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked share, others map[index.ID]share) (err error) {
+	passes := func(was, will, limit int64) bool {
+		return limit > 0 && will > max(was, index.Allowance(limit, priority))
+	}
+	m.withTally(func(u *tally) {
+		live := func(of index.ID) share {
+			if flight := u.flights[of]; flight.operator == c.Operator || of == id {
+				return flight.live
+			}
+			return share{}
+		}
+		was := u.byOperator[c.Operator]
+		if flight := u.flights[id]; flight.operator != c.Operator { // The book has yet to say that it is this operator's.
+			was = was.plus(flight.live, +1)
+		}
+		own := u.flights[id].astray // An intent may come back with the sky that it has.
+		was.m2Hours += own + max(0, u.astray[c.Operator]+u.holds.astrayWith(&astrayHold{operator: c.Operator})-own-astrayRoom(c.Limits))
+		for other, held := range others {
+			if other != id { // An earlier try's hold is no grant, so it excuses nothing.
+				was = was.plus(live(other), -1).plus(live(other).atLeast(held), +1)
+			}
+		}
+		has := live(id).plus(share{m2Hours: own}, +1)
+		will := was.plus(has, -1).plus(has.atLeast(asked), +1)
+		switch {
+		case passes(was.flights, will.flights, int64(c.Limits.Flights)):
+			err = OverLimit("flights", c.Limits.Flights)
+		case passes(was.m2Hours, will.m2Hours, int64(c.Limits.HeldKm2Hours)*1e6):
+			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
+		case passes(was.bytes, will.bytes, int64(c.Limits.StoredMiB)<<20):
+			err = OverLimit("stored_mib", c.Limits.StoredMiB)
+		}
+	})
+	return err
+}
+
+// RefuseSuspended refuses a suspended operator more sky, unless it is for a drone that is already in the air.
+func (m *Meter) RefuseSuspended(ctx context.Context, c access.Caller, id index.ID) error {
+	if !c.Suspended {
+		return nil
+	}
+	if err := m.logs.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := m.index.Get(id); e != nil && m.Counts(e) && e.InAir(m.proposer.Time()) {
+		return nil
+	}
+	return fail.New(http.StatusForbidden, "suspended",
+		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
+}
+
+// OverLimit refuses a request that would take an operator past one of its limits.
+// name is the limit's name in JSON.
+func OverLimit(name string, limit int) *fail.Error {
+	return fail.New(http.StatusForbidden, "over_quota",
+		"this would pass the operator's limit %s, which is %d: ask for less, free some, or have the provider raise it", name, limit)
+}
