@@ -52,7 +52,7 @@ func FlagReason(flag *index.Entry) string {
 func (p *Provider) describe(flight string, e *index.Entry, standing index.Standing) *Flight {
 	f := &Flight{ID: flight, Entry: e, Legs: p.legs(e), Standing: standing}
 	if e.State.Flying() {
-		f.HandoffOverdue = p.news.overdue(e)
+		f.HandoffOverdue = p.News.Overdue(e)
 	}
 	return f
 }

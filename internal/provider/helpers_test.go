@@ -13,6 +13,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -127,14 +128,14 @@ func (w world) fails(status int, err error) provider.Error {
 	return *e
 }
 
-func (w world) watch(n *node, c provider.Caller) *provider.Watcher {
-	watcher := n.Watch(c)
+func (w world) watch(n *node, c provider.Caller) *news.Watcher {
+	watcher := n.News.Watch(c)
 	w.Cleanup(watcher.Close)
 	return watcher
 }
 
 // news returns the one piece of news that is waiting, with no time having to pass.
-func (w world) news(watcher *provider.Watcher) provider.News {
+func (w world) news(watcher *news.Watcher) news.News {
 	w.Helper()
 	synctest.Wait()
 	require.Len(w, watcher.Ready(), 1)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 )
 
 func TestNewsIsNotCurrentUntilANodeThatBecameReadyHasFoundItsFlags(t *testing.T) {
@@ -20,19 +21,19 @@ func TestNewsIsNotCurrentUntilANodeThatBecameReadyHasFoundItsFlags(t *testing.T)
 		w.wait(time.Second + time.Millisecond)
 		a.IndexLog.Cut(false)
 		for range 100 {
-			if a.NewsIsCurrent() {
+			if a.News.IsCurrent() {
 				require.Len(w, w.watch(a, operator).Take(), 1)
 			}
 			w.wait(10 * time.Millisecond)
 		}
-		require.True(w, a.NewsIsCurrent())
+		require.True(w, a.News.IsCurrent())
 	})
 }
 
 // openByHand takes turns until a new stream may begin, and returns the news that it begins with.
-func (w world) openByHand(n *node, c provider.Caller, turn func()) []provider.News {
+func (w world) openByHand(n *node, c provider.Caller, turn func()) []news.News {
 	opened := make(chan error, 1)
-	go func() { opened <- n.AwaitNews(w.ctx(), c) }()
+	go func() { opened <- n.News.Await(w.ctx(), c) }()
 	for w.wait(100 * time.Millisecond); len(opened) == 0; synctest.Wait() {
 		turn()
 		time.Sleep(time.Millisecond)
@@ -58,7 +59,7 @@ func TestANewStreamBeginsWithEveryFlagThatWasAcknowledged(t *testing.T) {
 				}
 				turn := a.TrackByHand(w.T)
 				turn()
-				require.True(w, a.NewsIsCurrent())
+				require.True(w, a.News.IsCurrent())
 				w.file(w.Node("bravo-1"), emergency, "e", &provider.Request{Plan: w.plan(time.Hour, time.Second, lngs...), Priority: 50})
 				require.Len(w, w.openByHand(a, operator, turn), flights)
 			})

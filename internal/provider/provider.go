@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/logs"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/provider/usage"
@@ -86,6 +87,8 @@ type Provider struct {
 	Access *access.Gate
 	// Usage keeps each operator within its limits.
 	Usage *usage.Meter
+	// News tells operators where their flights stand.
+	News *news.Room
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
@@ -106,7 +109,6 @@ type Provider struct {
 	seated    atomic.Bool // this node held the provider's seat at the last reading
 	proposer  *attempts.Proposer
 	positions positions
-	news      newsroom
 	inCustody inCustody
 	tracker   *tracker
 	reviewer  reviewer
@@ -126,7 +128,7 @@ func New(config Config) (*Provider, error) {
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger,
 	}
-	p.news.standing, p.news.watchers = map[index.ID]operatorNews{}, map[string]map[*Watcher]struct{}{}
+	p.News = news.NewRoom(newsSource{p})
 	p.positions.reports = map[index.ID]Position{}
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)

@@ -119,7 +119,7 @@ func (p *Provider) dropOldNews() {
 	for id, told := range p.reviewer.flagged.Range {
 		if !p.isNews(told.(*records.Told)) {
 			p.reviewer.flagged.Delete(id)
-			p.news.drop(id.(index.ID))
+			p.News.Drop(id.(index.ID))
 			p.tracker.inbox.lookAt(id.(index.ID))
 		}
 	}

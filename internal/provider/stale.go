@@ -1,6 +1,6 @@
 package provider
 
-// This file passes the ids of flights that must be looked at again to the duty that does so.
+// This file passes the ids of flights that must be looked at again to the duty that does so, and wakes it.
 
 import (
 	"sync"
@@ -33,4 +33,12 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 	ids, all = s.ids, s.all
 	s.ids, s.all = nil, false
 	return ids, all
+}
+
+// signal wakes the reader of a channel with room for one, and never blocks.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
 }

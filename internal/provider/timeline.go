@@ -24,6 +24,7 @@ import (
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -182,7 +183,7 @@ func (s *Steps) add(h *heldStep) {
 
 // noteLifted notes the flags that a live flight has lost between two pieces of news, so that its
 // timeline can tell a flag that returns from one that a node has found again.
-func (s *Steps) noteLifted(was, now News) {
+func (s *Steps) noteLifted(was, now news.News) {
 	if now.Entry.State.Closed() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -197,7 +198,7 @@ func (t *tracker) startOver() {
 		w.plan = nil
 		t.attend(id)
 	}
-	for _, id := range t.p.news.ids() {
+	for _, id := range t.p.News.IDs() {
 		t.stale[id] = struct{}{}
 	}
 	entries, _ := t.p.index.All()
@@ -221,7 +222,7 @@ func (t *tracker) notice(c index.Change) {
 		t.attend(e.ID)
 	}
 	// A flight on the ground that has no flags can gain one only from another entry.
-	if _, told := t.p.news.latest(e.ID); t.p.owns(e) && (told || flying(e)) {
+	if _, told := t.p.News.Latest(e.ID); t.p.owns(e) && (told || flying(e)) {
 		t.stale[e.ID] = struct{}{}
 		if c.New == nil {
 			t.closed[e.ID] = e
@@ -252,9 +253,9 @@ func (t *tracker) tell() bool {
 // yet say whose flight it is, or how it closed.
 func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	p := t.p
-	s, told := p.news.latest(id)
+	s, told := p.News.Latest(id)
 	undone := p.undoneNews(id)
-	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
+	latest := news.News{Flight: s.Flight, Entry: p.index.Get(id)}
 	defer func() {
 		if t.slow.flags[id] == nil {
 			t.waits.lookedAt(id, finished)
@@ -262,28 +263,28 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	}()
 	delete(t.lapses.at, id)
 	switch {
-	case news.Entry != nil && p.owns(news.Entry):
+	case latest.Entry != nil && p.owns(latest.Entry):
 		var known bool
-		news.Flags, known = t.flagsOf(news.Entry, finished)
+		latest.Flags, known = t.flagsOf(latest.Entry, finished)
 		if !known {
 			return true // It is looked at again once they are found.
 		}
 	case told || undone != nil:
-		news.Entry = t.closed[id]
-		if news.Entry == nil {
-			news.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
+		latest.Entry = t.closed[id]
+		if latest.Entry == nil {
+			latest.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
 		}
-		if news.Entry == nil {
+		if latest.Entry == nil {
 			return t.dropIfLost(id)
 		}
 	default:
 		return true
 	}
-	news.Undone = isUndone(undone, news.Entry)
-	if w := t.watches[id]; w != nil && w.overdue && w.due != news.Entry.Custodian && news.Entry.State.Flying() {
-		news.HandoffOverdue = w.due
+	latest.Undone = isUndone(undone, latest.Entry)
+	if w := t.watches[id]; w != nil && w.overdue && w.due != latest.Entry.Custodian && latest.Entry.State.Flying() {
+		latest.HandoffOverdue = w.due
 	}
-	if told && news.equal(s.News) || !told && !news.notable() {
+	if told && latest.Equal(s.News) || !told && !latest.Notable() {
 		return true
 	}
 	if !told {
@@ -291,30 +292,30 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 		if record == nil {
 			return false
 		}
-		s.operator, news.Flight = record.Operator, record.Flight
+		s.Operator, latest.Flight = record.Operator, record.Flight
 	}
-	p.steps.noteLifted(s.News, news)
+	p.steps.noteLifted(s.News, latest)
 	known := map[index.ID]bool{}
 	for _, flag := range s.Flags {
 		known[flag.ID] = true
 	}
 	hazards := 0
-	for _, flag := range news.Flags {
+	for _, flag := range latest.Flags {
 		if known[flag.ID] && flag.Kind == index.Hazard {
 			hazards++
 		}
 	}
-	for _, flag := range news.Flags {
+	for _, flag := range latest.Flags {
 		if known[flag.ID] {
 			continue
 		} else if flag.Kind == index.Hazard {
 			hazards++
 		}
 		if flag.Kind != index.Hazard || hazards <= maxHazardSteps {
-			p.steps.add(&heldStep{entry: news.Entry, flag: flag})
+			p.steps.add(&heldStep{entry: latest.Entry, flag: flag})
 		}
 	}
-	p.news.publish(operatorNews{news, s.operator})
+	p.News.Publish(news.Addressed{News: latest, Operator: s.Operator})
 	return true
 }
 
@@ -325,7 +326,7 @@ func (t *tracker) dropIfLost(id index.ID) bool {
 	watermark, closed, err := t.p.lookInArchive(id)
 	lost := err == nil && closed == nil && watermark >= forgotten
 	if lost {
-		t.p.news.drop(id)
+		t.p.News.Drop(id)
 	}
 	return lost
 }

@@ -100,3 +100,14 @@ func (ws *newsWaits) release() {
 		return len(w.flights) == 0
 	})
 }
+
+// newsSource implements news.Source.
+type newsSource struct{ *Provider }
+
+func (s newsSource) HasLooked() bool {
+	return s.tracker.current.Load() == s.tracker.inbox.resets.Load()+1
+}
+
+func (s newsSource) CatchUp(operator string, gaveUp <-chan struct{}) <-chan struct{} {
+	return s.tracker.awaitNews(operator, gaveUp)
+}

@@ -18,7 +18,7 @@ var twoNodes = options{Nodes: 2}
 // undoneNews returns the flights that a new stream is told are undone.
 func (w world) undoneNews(n *node) (flights []string) {
 	w.wait(time.Second)
-	watcher := n.Watch(operator)
+	watcher := n.News.Watch(operator)
 	defer watcher.Close()
 	for _, news := range watcher.Take() {
 		if news.Undone {
@@ -103,7 +103,7 @@ func TestLostFlightIsFlaggedAndNeverRefiled(t *testing.T) {
 				w.Weaken()
 				told := w.file(one, operator, "lost", w.request(0.02))
 				w.refused(http.StatusConflict, one, operator, "refused", w.request(0.01))
-				watcher := two.Watch(operator)
+				watcher := two.News.Watch(operator)
 				defer watcher.Close()
 				w.wait(spell)
 				w.Undo()

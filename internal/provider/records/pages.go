@@ -2,7 +2,7 @@ package records
 
 const (
 	// PageSize is the most flights, credentials or operators in one page of a listing.
-	PageSize  = 500
+	PageSize = 500
 	// PageBytes ends a page early, once its plans and details are this large.
 	PageBytes = 4 << 20
 )

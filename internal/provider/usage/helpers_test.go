@@ -28,9 +28,6 @@ var (
 	admin    = provider.Caller{Operator: "@provider", MaxPriority: 100, Provider: true}
 )
 
-// The longitudes of the regions' middles.
-const inAlpha, inBravo, inCharlie = 0.05, 0.15, 0.25
-
 // world is a pool on a fake clock.
 type world struct {
 	*testing.T

@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/serve"},
 	{"internal/serve/web"},
 	{"internal/provider"},
-	{"internal/provider/usage"},
+	{"internal/provider/news", "internal/provider/usage"},
 	{"internal/provider/access"},
 	{"internal/provider/backup", "internal/provider/feed", "internal/provider/history", "internal/provider/receipt", "internal/provider/records"},
 	{"internal/provider/logs"},

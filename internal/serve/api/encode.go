@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -105,7 +106,7 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 // appendFlightBody opens an object with all of a flight but its volumes.
 func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 	e := f.Entry
-	dst = appendFlightHead(dst, provider.News{Flight: f.ID, Entry: e, Flags: f.Flags, Undone: f.Undone, HandoffOverdue: f.HandoffOverdue})
+	dst = appendFlightHead(dst, news.News{Flight: f.ID, Entry: e, Flags: f.Flags, Undone: f.Undone, HandoffOverdue: f.HandoffOverdue})
 	dst = appendAssurance(dst, f.Certified)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
 	dst = appendSeconds(append(dst, `,"delay_s":`...), e.Delay)
@@ -134,7 +135,7 @@ func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 }
 
 // appendFlightHead opens an object with all that news of a flight carries.
-func appendFlightHead(dst []byte, news provider.News) []byte {
+func appendFlightHead(dst []byte, news news.News) []byte {
 	e := news.Entry
 	dst = AppendString(append(dst, `{"id":`...), news.Flight)
 	dst = appendStanding(AppendID(append(dst, `,"reservation":`...), e.ID), e)

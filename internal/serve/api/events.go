@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/news"
 )
 
 const (
@@ -30,7 +30,7 @@ type stream struct {
 	call   *Call
 	reader *feed.Reader
 	// flights is nil unless the caller asked for news of its own flights.
-	flights *provider.Watcher
+	flights *news.Watcher
 	// opening is set from the stream's first cursor until all the news that it began with has been sent.
 	// The second cursor tells a client that no other flight needs attention, so none is sent meanwhile.
 	opening bool
@@ -55,7 +55,7 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 		options.Render = appendCompactString
 	}
 	if withFlights {
-		if err := s.provider.AwaitNews(ctx, c.Caller); err != nil {
+		if err := s.provider.News.Await(ctx, c.Caller); err != nil {
 			return err
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 	c.takeOver()
 	out := stream{call: c, reader: reader}
 	if withFlights {
-		out.flights = s.provider.Watch(c.Caller)
+		out.flights = s.provider.News.Watch(c.Caller)
 		defer out.flights.Close()
 	}
 	c.Writer.Header().Set("Airpact-Cursor", string(reader.Cursor().Append(nil)))
@@ -199,7 +199,7 @@ func (s *stream) sendNews() error {
 	chunkBytes, buffer := s.chunkBytes(), takeBuffer()
 	out := *buffer
 	defer func() { returnBuffer(buffer, out) }()
-	err := s.flights.Read(func(news provider.News) bool {
+	err := s.flights.Read(func(news news.News) bool {
 		out = appendFlightHead(append(out, "event: flight\ndata: "...), news)
 		out = append(appendName(append(out, `,"provider":`...), news.Entry.Owner), "}\n\n"...)
 		return len(out) < chunkBytes

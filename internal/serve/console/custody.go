@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/serve/api"
 )
@@ -43,7 +43,7 @@ func wardsOf(own string, held []*index.Entry, undone func(index.ID) bool) wards 
 	all := []ward{}
 	for _, e := range held {
 		if e.Owner != own {
-			news := provider.News{Entry: e, Undone: undone(e.ID)}
+			news := news.News{Entry: e, Undone: undone(e.ID)}
 			all = append(all, ward{e.ID.String(), e.Owner, e.State.String(), news.Undone, urgencyOf(news)})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -23,20 +24,20 @@ type troubles struct {
 }
 
 func (c *console) troubles(caller provider.Caller) troubles {
-	current := c.Provider.NewsIsCurrent()
-	watcher := c.Provider.Watch(caller)
+	current := c.Provider.News.IsCurrent()
+	watcher := c.Provider.News.Watch(caller)
 	defer watcher.Close()
 	found := mostUrgent(watcher.Take())
 	found.Current = current
 	return found
 }
 
-func mostUrgent(all []provider.News) troubles {
-	all = slices.DeleteFunc(all, func(n provider.News) bool {
+func mostUrgent(all []news.News) troubles {
+	all = slices.DeleteFunc(all, func(n news.News) bool {
 		state := n.Entry.State
 		return !n.Undone && (state.Closed() || state <= index.Activated && len(n.Flags) == 0 && n.HandoffOverdue == "")
 	})
-	slices.SortStableFunc(all, func(a, b provider.News) int { return cmp.Compare(urgencyOf(b), urgencyOf(a)) })
+	slices.SortStableFunc(all, func(a, b news.News) int { return cmp.Compare(urgencyOf(b), urgencyOf(a)) })
 	found := troubles{Count: len(all), First: []client.FlightNews{}}
 	for _, n := range all[:min(len(all), maxTroubles)] {
 		news := client.FlightNews{
@@ -66,7 +67,7 @@ func urgency(state index.State) int {
 }
 
 // urgencyOf counts an undone flight as off nominal, since its drone may be in the air with no sky.
-func urgencyOf(n provider.News) int {
+func urgencyOf(n news.News) int {
 	if n.Undone {
 		return urgency(index.Contingent)
 	}

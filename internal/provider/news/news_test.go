@@ -1,4 +1,4 @@
-package provider
+package news
 
 import (
 	"fmt"
@@ -6,20 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-func newsOf(number int, notable bool) operatorNews {
+func newsOf(number int, notable bool) Addressed {
 	e := &index.Entry{ID: index.NewID(fmt.Appendf(nil, "%-32d", number))}
-	return operatorNews{News{Flight: fmt.Sprint(number), Entry: e, Undone: notable}, "acme"}
+	return Addressed{News{Flight: fmt.Sprint(number), Entry: e, Undone: notable}, "acme"}
 }
 
-func watchedNewsroom(t *testing.T) (*newsroom, *Watcher) {
-	p := new(Provider)
-	p.news.standing, p.news.watchers = map[index.ID]operatorNews{}, map[string]map[*Watcher]struct{}{}
-	w := p.Watch(Caller{Operator: "acme"})
+func watchedNewsroom(t *testing.T) (*Room, *Watcher) {
+	room := NewRoom(nil)
+	w := room.Watch(access.Caller{Operator: "acme"})
 	t.Cleanup(w.Close)
-	return &p.news, w
+	return room, w
 }
 
 func TestASlowReaderGetsTheLatestNewsOfEveryFlightInChunks(t *testing.T) {
@@ -27,7 +27,7 @@ func TestASlowReaderGetsTheLatestNewsOfEveryFlightInChunks(t *testing.T) {
 	room, w := watchedNewsroom(t)
 	for _, notable := range []bool{true, false} {
 		for number := range flights {
-			room.publish(newsOf(number, notable))
+			room.Publish(newsOf(number, notable))
 		}
 	}
 	for read := 0; read < flights; {
@@ -46,8 +46,8 @@ func TestASlowReaderGetsTheLatestNewsOfEveryFlightInChunks(t *testing.T) {
 func TestAReaderIsToldIfNewsWasDropped(t *testing.T) {
 	room, w := watchedNewsroom(t)
 	for number := range 2 * maxUnread {
-		room.publish(newsOf(number, true))
-		room.publish(newsOf(number, false))
+		room.Publish(newsOf(number, true))
+		room.Publish(newsOf(number, false))
 	}
 	require.ErrorIs(t, w.Read(func(News) bool { return true }), ErrNewsLost)
 }

@@ -1,6 +1,10 @@
-package provider
-
-// This file holds the latest news of each operator's flights, which the tracker works out, and hands it to event streams.
+// Package news holds the latest news of each operator's flights, and hands it to event streams.
+//
+// An operator must hear that its flight has been flagged, even if it was not connected at the time, or
+// reads slowly. A queue of events would lose the first case, and grow without end in the second. So a Room
+// keeps where each notable flight now stands, a Watcher starts with all of that, and newer news of a
+// flight replaces what is unread. The provider's tracker works the news out.
+package news
 
 import (
 	"context"
@@ -11,7 +15,9 @@ import (
 	"sync"
 
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -28,70 +34,96 @@ type News struct {
 	// Flight is the operator's own id.
 	Flight string
 	Entry  *index.Entry
-	// Flags, Undone and HandoffOverdue are as in Flight.
+	// Flags, Undone and HandoffOverdue are as in provider.Flight.
 	Undone         bool
 	Flags          []*index.Entry
 	HandoffOverdue string
 }
 
-func (n News) notable() bool {
+// Notable reports whether a flight is news, even to a Watcher that has only just begun.
+func (n News) Notable() bool {
 	e := n.Entry
 	return n.Undone || !e.State.Closed() && (len(n.Flags) > 0 || n.HandoffOverdue != "" || e.State > index.Activated || e.Custodian != e.Owner)
 }
 
-func (n News) equal(m News) bool {
+// Equal reports whether two pieces of news of one flight say the same.
+func (n News) Equal(m News) bool {
 	return n.Entry.Token == m.Entry.Token && n.Entry.State == m.Entry.State && n.Entry.Custodian == m.Entry.Custodian &&
 		n.HandoffOverdue == m.HandoffOverdue && n.Undone == m.Undone &&
 		slices.EqualFunc(n.Flags, m.Flags, func(a, b *index.Entry) bool { return a.ID == b.ID })
 }
 
-// newsroom holds the latest news of each notable flight, and who wants it.
-type newsroom struct {
+// Source is what a Room needs of its provider.
+type Source interface {
+	// Ready reports why this node would refuse a write now, if it would.
+	Ready() error
+	// FreshLogs returns once the local index and book both show all that was acknowledged before.
+	FreshLogs(ctx context.Context) error
+	// HasLooked reports whether the tracker has looked through the index since that was last replaced.
+	HasLooked() bool
+	// CatchUp returns a channel that is closed once an operator's news shows every change so far.
+	CatchUp(operator string, gaveUp <-chan struct{}) <-chan struct{}
+}
+
+// Room holds the latest news of each notable flight, and who wants it. It is safe for concurrent use.
+type Room struct {
+	source Source
+
 	mu       sync.Mutex
-	standing map[index.ID]operatorNews
+	standing map[index.ID]Addressed
 	watchers map[string]map[*Watcher]struct{} // by operator
 }
 
-type operatorNews struct {
-	News
-	operator string
+// NewRoom returns one with no news.
+func NewRoom(source Source) *Room {
+	return &Room{source: source, standing: map[index.ID]Addressed{}, watchers: map[string]map[*Watcher]struct{}{}}
 }
 
-func (r *newsroom) latest(id index.ID) (operatorNews, bool) {
+// Addressed is news and the operator that it is for.
+type Addressed struct {
+	News
+	Operator string
+}
+
+// Latest returns a flight's news, if it is notable.
+func (r *Room) Latest(id index.ID) (Addressed, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, ok := r.standing[id]
 	return s, ok
 }
 
-func (r *newsroom) ids() []index.ID {
+// IDs lists the notable flights.
+func (r *Room) IDs() []index.ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Collect(maps.Keys(r.standing))
 }
 
-func (r *newsroom) overdue(e *index.Entry) string {
-	if s, _ := r.latest(e.ID); s.HandoffOverdue != e.Custodian {
+// Overdue returns the provider to which a handoff of a flight is overdue, or "".
+func (r *Room) Overdue(e *index.Entry) string {
+	if s, _ := r.Latest(e.ID); s.HandoffOverdue != e.Custodian {
 		return s.HandoffOverdue
 	}
 	return ""
 }
 
-func (r *newsroom) publish(s operatorNews) {
+// Publish replaces a flight's news, and tells its operator's watchers.
+func (r *Room) Publish(s Addressed) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s.notable() {
+	if s.Notable() {
 		r.standing[s.Entry.ID] = s
 	} else {
 		delete(r.standing, s.Entry.ID)
 	}
-	for w := range r.watchers[s.operator] {
+	for w := range r.watchers[s.Operator] {
 		w.add(s.News)
 	}
 }
 
-// drop forgets a flight's news, and tells nobody.
-func (r *newsroom) drop(id index.ID) {
+// Drop forgets a flight's news, and tells nobody.
+func (r *Room) Drop(id index.ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.standing, id)
@@ -100,7 +132,7 @@ func (r *newsroom) drop(id index.ID) {
 // Watcher receives news of one operator's flights. A reader that falls behind
 // gets only the latest news of each flight, and delays nobody.
 type Watcher struct {
-	room     *newsroom
+	room     *Room
 	operator string
 	ready    chan struct{}
 
@@ -113,34 +145,31 @@ type Watcher struct {
 	lost         bool
 }
 
-// NewsIsCurrent is false while a Watcher may begin without some notable flights: at a node
+// IsCurrent is false while a Watcher may begin without some notable flights: at a node
 // that is not ready, or that has yet to look through its index.
-func (p *Provider) NewsIsCurrent() bool {
-	return p.Ready() == nil && p.tracker.current.Load() == p.tracker.inbox.resets.Load()+1
-}
+func (r *Room) IsCurrent() bool { return r.source.Ready() == nil && r.source.HasLooked() }
 
-// AwaitNews returns once the news of the caller's flights shows all that was acknowledged
+// Await returns once the news of the caller's flights shows all that was acknowledged
 // before, or with the reason that it will not soon.
-func (p *Provider) AwaitNews(ctx context.Context, c Caller) error {
-	if err := p.Ready(); err != nil {
+func (r *Room) Await(ctx context.Context, c access.Caller) error {
+	if err := r.source.Ready(); err != nil {
 		return err
 	}
-	if err := p.FreshLogs(ctx); err != nil {
+	if err := r.source.FreshLogs(ctx); err != nil {
 		return err
 	}
 	admission.Of(ctx).StepAside()
 	select {
-	case <-p.tracker.awaitNews(c.Operator, ctx.Done()):
+	case <-r.source.CatchUp(c.Operator, ctx.Done()):
 		return nil
 	case <-ctx.Done():
-		return Explain(attempts.ErrTooLate)
+		return fail.Explain(attempts.ErrTooLate)
 	}
 }
 
 // Watch follows the caller's flights. It starts with all that are notable now,
 // so an operator who reconnects, to any node, misses no flag. Close it after use.
-func (p *Provider) Watch(c Caller) *Watcher {
-	r := &p.news
+func (r *Room) Watch(c access.Caller) *Watcher {
 	w := &Watcher{room: r, operator: c.Operator, ready: make(chan struct{}, 1), unread: map[string]News{}}
 	w.ready <- struct{}{}
 	r.mu.Lock()
@@ -150,7 +179,7 @@ func (p *Provider) Watch(c Caller) *Watcher {
 	}
 	r.watchers[c.Operator][w] = struct{}{}
 	for _, s := range r.standing {
-		if s.operator == w.operator {
+		if s.Operator == w.operator {
 			w.add(s.News)
 		}
 	}
