@@ -1,5 +1,7 @@
 # A half-done import was answered 401 or 503
 
+An import is now [all or nothing](switching-editions.md#what-a-second-check-found), and no longer outlasts its credential.
+
 **Found by.** Independent testing of the changes to the HTTP server and the ASTM F3548 API.
 
 **How it showed.** Revoking the credential, or pausing the book's majority, stopped an import with an answer that promises no change.

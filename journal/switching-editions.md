@@ -78,3 +78,17 @@ An import used to go round a zone that was changed by hand meanwhile. It now get
 Stand-ins that an earlier release left are ordinary restrictions of their set, until the next import lifts them. A log of 280435f with such an import is replayed in `TestAStandInOf280435fStaysUntilASwitchLiftsIt`.
 
 Fault runs race two imports, and hold up or cut short the older. `check.JudgeEditions` demands that every query shows one whole edition, and none older than the last that was certified. With the order taken out of the index, a run of 10 s failed on that rule.
+
+## What a second check found
+
+A model that had not written the code ran it on real processes. Four importers raced editions of 60 zones whose names moved round the same 60 places, while nodes were killed, paused and wiped. In two runs of 100 s there were 302 imports, 19,309 queries and 19,310 answered filings into the zones. No query saw a mixed edition, no filing was granted, and no refused edition was seen. An import of 280435f that was cut with 200 stand-ins was upgraded and finished, with no place open at either step. Imports went on after a rival's disk was wiped, after the authority moved, and in a successor that was founded with a sheaf waiting.
+
+| Case | What went wrong | Now |
+|---|---|---|
+| A credential is revoked while its 30,000 zones are staged | The credential was last checked when the file had arrived. The import ended 3.6 s after the revocation's 200, and lifted a prohibited zone. A suspension did no better | The caller is checked again just before the switch. [The earlier rule](bug-cut-import-says-nothing-changed.md) let it finish, since a stopped import left half an edition. Its test now demands 401 and no change |
+| A node dies with over half of the provider's quota staged | The sheaf kept its room for 15 minutes, so the repeat got 403 and was told to import fewer zones. This was seen with a quota of 1 MiB | A zone that does not fit takes room from its set's earlier sheaves, whose switch is then refused whole |
+| The command line of 280435f sends to a paused node, and then to a sibling | It sends no `Airpact-Waited` and has no basis yet, so its retry counts as new. It replaced an edition that had begun 2 s later | No node can know. It is a step in the changelog. No import by the new command line or by plain HTTP did so |
+
+Dropping a set's earlier sheaf whenever a later one opens would be simpler. But an import that was held up opens its sheaf late, and would then spoil the newer edition's even with room for both.
+
+A switch that renamed all of 50,000 zones held a rival's clearance for 2.0 s, on a busy machine, and no report for over 0.1 s. So did 150 zones of 15,000 vertices, though it is not known whether their switch or their staging did that.

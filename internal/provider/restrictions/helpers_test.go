@@ -16,6 +16,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -92,7 +93,11 @@ func send(ctx context.Context, n *providertest.Node, file *geozone.File, upload 
 	if upload != nil {
 		upload()
 	}
-	return m.Run(ctx, admin, file)
+	return m.Run(ctx, always(admin), file)
+}
+
+func always(c provider.Caller) restrictions.Standing {
+	return func() (provider.Caller, error) { return c, nil }
 }
 
 // imports puts an edition in force at the far node.

@@ -130,17 +130,30 @@ func (m *Import) recall(ctx context.Context) {
 }
 
 // Try says what Run would do, and changes nothing.
-func (m *Import) Try(ctx context.Context, c provider.Caller, file *geozone.File) (*client.Imported, error) {
-	if err := m.admit(ctx, c); err != nil {
+func (m *Import) Try(ctx context.Context, caller Standing, file *geozone.File) (*client.Imported, error) {
+	if err := m.admitAgain(ctx, caller); err != nil {
 		return nil, err
 	}
 	diff := m.compare(file)
 	return diff.answer(diff.changes), diff.checkDate(file)
 }
 
-// Run replaces the set by a file's zones. c is the caller as it stands now that the file has arrived.
-func (m *Import) Run(ctx context.Context, c provider.Caller, file *geozone.File) (*client.Imported, error) {
-	if err := m.admit(ctx, c); err != nil {
+// Standing returns an import's caller as it is at that moment, or why its credential is now refused.
+type Standing func() (provider.Caller, error)
+
+// admitAgain is for after each long wait: for the file, and for its zones to be staged. Either may take minutes,
+// and a caller that was revoked or suspended meanwhile must not lift a zone.
+func (m *Import) admitAgain(ctx context.Context, caller Standing) error {
+	c, err := caller()
+	if err != nil {
+		return err
+	}
+	return m.admit(ctx, c)
+}
+
+// Run replaces the set by a file's zones.
+func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (*client.Imported, error) {
+	if err := m.admitAgain(ctx, caller); err != nil {
 		return nil, err
 	}
 	for {
@@ -152,7 +165,7 @@ func (m *Import) Run(ctx context.Context, c provider.Caller, file *geozone.File)
 		if err := diff.checkDate(file); err != nil {
 			return nil, err
 		}
-		switch v, err := m.switchTo(ctx, diff, last); {
+		switch v, err := m.switchTo(ctx, caller, diff, last); {
 		case err != nil:
 			return nil, err
 		case v.Outcome.OK():
@@ -172,7 +185,7 @@ func (m *Import) answerOvertaken(ctx context.Context, diff *difference) (*client
 }
 
 // switchTo stages a difference from the set as last left it, and switches to that.
-func (m *Import) switchTo(ctx context.Context, diff *difference, last index.SetChange) (v *index.Verdict, err error) {
+func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference, last index.SetChange) (v *index.Verdict, err error) {
 	command := &index.Switch{
 		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
 		Lifts: diff.lifts, Strangers: diff.strangers, Since: m.since, Began: m.began, Follows: last.Seq, Sender: m.sender,
@@ -187,6 +200,9 @@ func (m *Import) switchTo(ctx context.Context, diff *difference, last index.SetC
 	}
 	for m.index.RestBefore(m.proposer.Provider, command) > 0 && m.proposer.Ready() == nil && ctx.Err() == nil {
 		attempts.Pause(ctx, attempts.RetryPause)
+	}
+	if err := m.admitAgain(ctx, caller); err != nil {
+		return nil, err
 	}
 	m.stopKeeping()
 	defer func() { m.stopKeeping = m.proposer.KeepBasis(ctx, m.sender) }()

@@ -91,7 +91,7 @@ func TestANewerImportOutlastsAnOlderOneThatFinishesFirst(t *testing.T) {
 			require.NoError(w, err)
 			defer m.Close()
 			w.wait(300 * time.Millisecond)
-			upload := func() { assert.NoError(w, errorOf(m.Run(w.ctx(), admin, w.file(older)))) }
+			upload := func() { assert.NoError(w, errorOf(m.Run(w.ctx(), always(admin), w.file(older)))) }
 			if asItSwitches { // It has found b unchanged, and must compare again.
 				before[*index.Switch](w, providertest.Deliver, upload)
 				upload = nil

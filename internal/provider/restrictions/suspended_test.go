@@ -25,7 +25,7 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 			m, err := n.BeginImport(ctx, admin, "land") // Its suspension comes while the file arrives.
 			require.NoError(w, err)
 			defer m.Close()
-			return m.Run(ctx, c, file)
+			return m.Run(ctx, always(c), file)
 		}
 		basis := n.Index.Seq()
 		first, err := send(admin, "call", 0, 300)

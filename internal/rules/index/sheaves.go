@@ -15,6 +15,8 @@ const (
 	MaxSheafZones = 50_000
 	// sheafLife is how long a sheaf waits for its Switch.
 	sheafLife = 15 * 60 * second
+	// sheavesPassed is the most sheaves of other sets that makeRoom looks past.
+	sheavesPassed = 256
 )
 
 // Sheaf names one of a provider's sheaves.
@@ -50,7 +52,8 @@ func (d Sheaf) place(party string, n int) (id ID) {
 func openedAt(place ID) int64 { return int64(binary.BigEndian.Uint32(place[:4])) * second }
 
 func sheafLapsed() *Verdict {
-	return because(Invalid, "file: its zones did not all reach the pool within %.0f minutes; import it again, or in parts", (time.Duration(sheafLife) * time.Microsecond).Minutes())
+	return because(Invalid, "file: its zones did not all reach the pool within %.0f minutes, or gave their room to another import of the set; "+
+		"import it again, or in parts", (time.Duration(sheafLife) * time.Microsecond).Minutes())
 }
 
 // Stage puts a zone in a sheaf. It changes nothing that any read shows, so a late or repeated one does no harm.
@@ -108,7 +111,7 @@ func (s *state) stage(e *Entry) *Verdict {
 		return &Verdict{Outcome: Repeated}
 	case age < 0 || age > sheafLife:
 		return sheafLapsed()
-	case s.accounts[e.Owner].staged+e.storedBytes() > quotaMiB<<20: // Sheaves have a quota of their own, so they crowd out no flight.
+	case !s.makeRoom(e, quotaMiB<<20): // Sheaves have a quota of their own, so they crowd out no flight.
 		return because(OverQuota, "%s may store %d MiB of plans: import fewer zones", e.Owner, quotaMiB)
 	}
 	if v := s.spend(e.Owner); v != nil {
@@ -117,6 +120,31 @@ func (s *state) stage(e *Entry) *Verdict {
 	s.sum.replace(nil, e)
 	s.loadStaged(e)
 	return &Verdict{Outcome: Done}
+}
+
+// makeRoom reports whether a staged zone fits in its provider's quota. A node that dies in an import leaves its sheaf,
+// which would keep the repeat out until it lapsed. So the set's earlier sheaves give up zones, and can then switch no more.
+func (s *state) makeRoom(e *Entry, quotaBytes int64) bool {
+	var from ID
+	for passed := 0; s.accounts[e.Owner].staged+e.storedBytes() > quotaBytes; {
+		var next *Entry
+		s.sheaves.Ascend(row{id: from}, func(r row) bool { next = r.entry; return false })
+		switch {
+		case next == nil, !idLess(endOfSheaf(next.ID), e.ID), passed == sheavesPassed:
+			return false
+		case next.Owner == e.Owner && next.Authority == e.Authority && next.Set() == e.Set():
+			s.unstage(next)
+		default:
+			from, passed = endOfSheaf(next.ID), passed+1
+		}
+	}
+	return true
+}
+
+// endOfSheaf returns an id that is after every place of a place's sheaf, and before any of the next.
+func endOfSheaf(place ID) ID {
+	binary.BigEndian.PutUint16(place[14:], MaxSheafZones)
+	return place
 }
 
 func (e *Entry) storedBytes() int64 { return e.weight.bytes + e.Notice.bytes() }

@@ -38,17 +38,21 @@ func (n *testNode) duringImport(meanwhile func()) {
 	})
 }
 
-func TestAnImportThatHasBegunToWriteOutlastsItsCredential(t *testing.T) {
+func TestAnImportWhoseCredentialEndsSaysTrulyThatItWasRefused(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	n := serveOne(t)
 	ann, credential := n.official(t, "ann")
 	require.NoError(t, importZones(0)(t.Context(), ann))
+	cursor := n.Index.Cursor()
 	n.duringImport(func() {
 		require.NoError(t, n.owner.RevokeCredential(t.Context(), credential))
 		time.Sleep(renewInterval + time.Second/2)
 	})
-	require.NoError(t, importZones(1, 2)(t.Context(), ann))
+	err := importZones(1, 2)(t.Context(), ann)
+	require.Equal(t, http.StatusUnauthorized, client.StatusOf(err))
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, cursor, n.Index.Cursor())
 }
 
 func TestARefusedImportLeavesAColleaguesAlone(t *testing.T) {

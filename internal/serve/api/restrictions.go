@@ -137,23 +137,18 @@ func (s *Server) importer() Handler {
 			return err
 		}
 		c.ticket.Rest()
-		// The file may have taken minutes, so the caller must show again that it may import.
-		caller, err := c.lease.check()
-		if err == nil {
-			err = c.lease.settle()
-		}
-		if err != nil {
+		if err := c.lease.settle(); err != nil { // The import checks the credential from here on, since a switch must not be cut off.
 			return err
 		}
 		if dry {
-			done, err := work.Try(watched, caller, file)
+			done, err := work.Try(watched, c.lease.check, file)
 			if err != nil {
 				return err
 			}
 			return c.JSON(http.StatusOK, done)
 		}
 		lineage := s.provider.Lineage()
-		done, err := work.Run(watched, caller, file)
+		done, err := work.Run(watched, c.lease.check, file)
 		if err != nil {
 			return err
 		}
