@@ -138,7 +138,7 @@ func TestAClearanceIsJudgedAsOfItsAnswer(t *testing.T) {
 	by := func(c *Commit, at int64) *Commit { return c.with(func(c *Commit) { c.AnswerBy = t0 + at }) }
 	next := p.file("b", by(flight("booked ahead", pad(20*second, 30*second)), 5*second))
 	after := flight("g", pad(30*second, minute))
-	p.must(Refused, "c", by(after, 31*second))
+	p.must(Deferred, "c", by(after, 31*second))
 	p.tick(16 * second)
 	p.file("c", by(flight("next door", padN(1, 20*second, minute)), 21*second))
 	require.Empty(t, p.Hazards(f.ID))

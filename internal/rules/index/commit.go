@@ -238,7 +238,7 @@ func (f *filing) apply(s *state) *Verdict {
 	return v.about(e)
 }
 
-// weighUp judges the plan against what its survey found. The verdict is Done or Refused, and
+// weighUp judges the plan against what its survey found. The verdict is Done or Refused as a rule, and
 // deferred says that a higher priority has a claim on the place.
 func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
@@ -266,6 +266,9 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 		return tooManyPlaces(), false
 	}
 	v.Conflicts = places.joinedTo(v.Conflicts)
+	if len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.places.mustWait(f.survey.shape) {
+		return timeBehind(), false
+	}
 	f.overlapped, v.Standing = entriesOf(hits), f.survey.standing(s, after)
 	for _, e := range f.overlapped {
 		if needsKey && !f.key[e.Token] || f.Standard != nil && f.Standard.Lacks != nil && f.Standard.Lacks(e) {

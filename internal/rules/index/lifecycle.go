@@ -56,13 +56,15 @@ func (c *Activate) prepare(s *state, party string) step {
 			return v
 		}
 		test := s.placeTest(c.ID, nil, c.AnswerBy)
-		places := test.against(survey.shape)
+		places, waits := test.against(survey.shape), test.mustWait(survey.shape)
 		s.draw(party, test.work-baseWork)
 		if places.crowded {
 			return tooManyPlaces()
 		} else if drones := places.joinedTo(survey.holdsAgainstActivation(s, c.AnswerBy)); len(drones) > 0 {
 			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, drones, drones, notSeenToLeave
 			return v
+		} else if waits {
+			return timeBehind()
 		} else if deferred || c.Trial {
 			return deferral()
 		}

@@ -18,6 +18,9 @@ import (
 // another flight that overlaps it, is not over, and starts within placeGuard of the answer. That holds at every
 // priority. A drone in the air may keep an overlap that it has, as with a hazard.
 //
+// One clock can put the answer a year ahead, when no place is booked and every volume has started. So a command is
+// refused only by the time that most clocks allow. If a place would block it only by a later time, it waits.
+//
 // A place is not published: it flags nobody, needs no token, and no query finds it.
 
 const (
@@ -84,16 +87,18 @@ type placeTest struct {
 	self   ID
 	// flying is the plan in force, if the flight's drone may be in the air.
 	flying *geo.Plan
-	// now is pool time, and by is the latest time at which the command can be answered.
-	now, by int64
+	// now is pool time. The command is answered by mayBeBy even if only one clock is right, and
+	// by is the same unless that is far past the present. by <= mayBeBy.
+	now, by, mayBeBy int64
 	// work is what the test has cost so far, which is the same at every node.
 	work int64
 }
 
 // placeTest reads the times as the last whole command left them. Only a reading of a clock moves them.
 func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest {
-	by := max(min(answerBy, lastTime), s.places.shownLatest.Load()+AnswerTime)
-	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by}
+	mayBeBy := max(min(answerBy, lastTime), s.places.shownLatest.Load()+AnswerTime)
+	by := min(mayBeBy, s.shownPresent.Load()+MaxForesight+AnswerTime)
+	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by, mayBeBy: mayBeBy}
 }
 
 func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
@@ -174,6 +179,18 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 	}
 	t.work += min(m.Spent(), maxDraw)
 	return b
+}
+
+// mustWait reports whether a place would block a plan, were the latest clock the right one.
+func (t *placeTest) mustWait(sh *shape) bool {
+	if t.mayBeBy == t.by {
+		return false
+	}
+	late := *t
+	late.by = t.mayBeBy
+	b := late.against(sh)
+	t.work = late.work
+	return b.crowded || len(b.places) > 0
 }
 
 // shown returns a place as a hazard that lasts for as long as it blocks.

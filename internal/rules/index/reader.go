@@ -37,7 +37,7 @@ func result[T any](r *Reader, value T) (T, error) {
 
 // Check judges a reservation's plan as a Commit from party would be judged now,
 // with a whole key, and changes nothing. The outcome is Done, Refused,
-// Invalid or Forbidden. Only Priority, the plans, Window and AnswerBy are used, and ID
+// Deferred, Invalid or Forbidden. Only Priority, the plans, Window and AnswerBy are used, and ID
 // if it is party's, so that a flight does not conflict with its own plan.
 func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	s, present := r.s, r.s.shownPresent.Load()

@@ -26,23 +26,24 @@ func afterAnOutage(t *testing.T, slow, down []string) (*seats, int64) {
 func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		slow, down []string
+		rival      Outcome
 	}{
-		"two of five":  {slow: []string{"d", "e"}},
-		"one of three": {slow: []string{"c"}, down: []string{"d", "e"}},
-		"two of three": {slow: []string{"a", "c"}, down: []string{"d", "e"}},
+		"two of five":  {slow: []string{"d", "e"}, rival: Refused},
+		"one of three": {slow: []string{"c"}, down: []string{"d", "e"}, rival: Refused},
+		"two of three": {slow: []string{"a", "c"}, down: []string{"d", "e"}, rival: Deferred}, // The third may be fast.
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, now := afterAnOutage(t, c.slow, c.down)
 			f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
 			s.must(Done, "a", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
 			onto := flight("g", disc(2000, 1000, 5, now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })
-			s.must(Refused, "b", onto)
+			s.must(c.rival, "b", onto)
 			require.NotEmpty(t, s.TimeAlarm())
 			s.file("b", flight("beside", disc(2000, 5000, 5, now, now+minute), disc(6000, 1000, 5, now, now+minute)))
 
 			hovering := s.fly("a", flight("h", disc(9000, 1000, 30, now+minute, now+hour)))
 			s.must(Done, "a", s.reportOf(hovering, 9000, 1000, 50, s.Present()-t0))
-			s.must(Refused, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
+			s.must(c.rival, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
 		})
 	}
 }
