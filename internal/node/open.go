@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/restrictions"
+	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -115,7 +116,7 @@ func (n *node) openIndex() (err error) {
 	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
 	n.index.Observe(n.succession)
-	n.steps = provider.NoteSteps(n.index, n.config.Provider)
+	n.steps = timeline.NoteSteps(n.index, n.config.Provider)
 	n.past = history.New(history.Config{
 		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),
 		Retention: func() time.Duration { return n.provider.Access.Retention() }, Logger: n.log,

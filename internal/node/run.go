@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -96,7 +97,7 @@ type node struct {
 	indexLog, bookLog *replica.Replica
 	feed              *feed.Feed
 	provider          *provider.Provider
-	steps             *provider.Steps
+	steps             *timeline.Steps
 	past              *history.History
 
 	// After open, only followCharter uses these.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -77,7 +78,7 @@ func TestADroneKeepsItsSkyWhileItsProviderIsDown(t *testing.T) {
 		a.Kill()
 
 		w.until(16 * time.Second)
-		require.Equal(w, "hazard", provider.FlagReason(w.news(watcher).Flags[0]))
+		require.Equal(w, "hazard", news.FlagReason(w.news(watcher).Flags[0]))
 		w.until(10 * time.Minute)
 		w.refused(409, rival, operator, "rival", w.here(0.019))
 		w.until(11 * time.Minute)

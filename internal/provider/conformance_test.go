@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -75,10 +76,10 @@ func TestAStrayDroneIsAHazardUntilItReturns(t *testing.T) {
 		tracking := w.report(b, at(0.02))
 		require.False(w, tracking.Conforming)
 		require.Equal(w, f.Entry.Token, tracking.Entry.Token)
-		news := w.news(own)
-		require.Equal(w, index.Nonconforming, news.Entry.State)
-		require.Empty(w, news.Flags, "its own hazard is no flag")
-		require.Equal(w, "hazard", provider.FlagReason(w.news(neighbour).Flags[0]))
+		told := w.news(own)
+		require.Equal(w, index.Nonconforming, told.Entry.State)
+		require.Empty(w, told.Flags, "its own hazard is no flag")
+		require.Equal(w, "hazard", news.FlagReason(w.news(neighbour).Flags[0]))
 		w.refused(409, rival, operator, "new", w.request(0.018))
 
 		cursor = a.Index.Cursor()

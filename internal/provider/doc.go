@@ -10,13 +10,13 @@
 //
 // # A clearance
 //
-// Package api has checked the credential (callers.go) and read the plan. It calls File
+// Package api has checked the credential (package access) and read the plan. It calls File
 // (clear.go), which takes these steps.
 //
 //  1. It derives the reservation's id from the operator's name for the flight, and a
-//     fingerprint from the request, both with the provider's secret (secret.go). Every
+//     fingerprint from the request, both with the provider's secret (package secret). Every
 //     sibling derives the same, so a repeat is recognised at any of them.
-//  2. It counts the plan against the operator's limits (usage.go).
+//  2. It counts the plan against the operator's limits (package usage).
 //  3. It makes an attempt. It sends the details to the book as a draft (package records).
 //     Without waiting for that, it looks up in its own copy of the index the tokens of all
 //     that the plan overlaps, and proposes a commit with them to the pool's log (decide.go,
@@ -36,7 +36,7 @@
 //
 // # A read
 //
-// A read proposes no command. It takes a barrier (Fresh, in provider.go), and then looks
+// A read proposes no command. It takes a barrier (Fresh, in package logs), and then looks
 // at this node's copy. Package api answers a query so. A read of a flight adds its details
 // from the book (read.go).
 //
@@ -49,7 +49,7 @@
 //   - A closed flight's id cannot be used again within the retention period. The index keeps
 //     its last version, a tombstone, until the book's archive has it (upkeep.go).
 //   - If a write may have taken effect and its verdict is not known, the error is a 504,
-//     and repeating the request finds the outcome (errors.go).
+//     and repeating the request finds the outcome (package fail).
 //   - Every background duty is safe when several nodes do it at once.
 //
 // Every request returns when its context ends, so give each a deadline. Errors are of
@@ -57,12 +57,20 @@
 //
 // # The other files
 //
-//	On the ground   flight.go, raw.go, advice.go, timeline.go
-//	In the air      position.go, conformance.go, hazard.go, reports.go, giveback.go
+//	On the ground   flight.go, raw.go, advice.go
+//	In the air      position.go, reports.go, conformance.go, hazard.go, giveback.go
 //	Custody         handoff.go, custody.go, pass.go, seals.go
-//	Flags and news  tracker.go, tracker_turns.go, tracker_slow.go, news.go, review.go
+//	Flags           tracker.go, tracker_turns.go, tracker_slow.go, review.go
 //	Authorities     writer.go, through which package restrictions writes
-//	Callers         credentials.go, logins.go, rotate.go, reissue.go, subjects.go
-//	The provider    operators.go, usage.go, holds.go, oversight.go, governance.go, settings.go, clock.go
-//	The book        stamps.go, restore.go, unnamed.go, aside.go, access.go
+//	The provider    oversight.go, subjects_cancel.go, governance.go, clock.go, restore.go
+//
+// # The parts
+//
+// A Provider has these as fields, and callers use them directly. None imports this package.
+//
+//	Access     who may call: credentials, logins, operators and the nodes' settings
+//	Usage      what each operator holds, and its limits
+//	News       where each notable flight stands, for event streams
+//	Timelines  the steps of each flight
+//	Backups    saving and restoring the book
 package provider

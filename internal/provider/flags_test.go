@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -33,15 +34,15 @@ func TestAnOutrankedFlightIsFlaggedAndGrounded(t *testing.T) {
 				e := w.outrank(w.Node("bravo-1"), 0.01)
 				require.Equal(w, []index.ID{f.Entry.ID}, ids(e.Outranks))
 
-				news := w.news(mine)
-				require.Equal(w, "f", news.Flight)
-				require.Equal(w, []index.ID{e.Entry.ID}, ids(news.Flags))
-				require.Equal(w, "outranked", provider.FlagReason(news.Flags[0]))
+				told := w.news(mine)
+				require.Equal(w, "f", told.Flight)
+				require.Equal(w, []index.ID{e.Entry.ID}, ids(told.Flags))
+				require.Equal(w, "outranked", news.FlagReason(told.Flags[0]))
 				require.Empty(w, others.Take())
 				require.Equal(w, f.Entry.Token, w.read(a, "f").Entry.Token)
-				require.Equal(w, ids(news.Flags), ids(w.file(a, operator, "f", w.request(0.01)).Flags), "a repeat shows the flags")
+				require.Equal(w, ids(told.Flags), ids(w.file(a, operator, "f", w.request(0.01)).Flags), "a repeat shows the flags")
 				refusal := w.fails(409, errorOf(a.Activate(w.ctx(), operator, "f", "")))
-				require.Equal(w, ids(news.Flags), ids(refusal.Obstacles.Conflicts))
+				require.Equal(w, ids(told.Flags), ids(refusal.Obstacles.Conflicts))
 
 				resolve(w, f)
 				w.wait(250 * time.Millisecond)
@@ -99,7 +100,7 @@ func TestRestrictions(t *testing.T) {
 		require.NoError(w, err)
 		require.True(w, created)
 
-		require.Equal(w, "restriction", provider.FlagReason(w.news(watcher).Flags[0]))
+		require.Equal(w, "restriction", news.FlagReason(w.news(watcher).Flags[0]))
 		urgent := w.request(0.02)
 		urgent.Priority = 100
 		w.refused(409, b, emergency, "e", urgent)

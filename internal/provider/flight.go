@@ -22,7 +22,7 @@ type Flight struct {
 	Entry *index.Entry
 	// Legs name the home provider for airspace outside every region.
 	Legs []geo.Leg
-	// Standing is empty once the flight is closed. See FlagReason.
+	// Standing is empty once the flight is closed. See news.FlagReason.
 	index.Standing
 	// Certified says that no one provider can undo this version.
 	Certified bool
@@ -39,14 +39,6 @@ type Flight struct {
 	Unrecorded bool
 	// Pass and EndSecret are set when one live flight is filed, activated or read.
 	Pass, EndSecret string
-}
-
-// FlagReason says why an entry in Flight.Flags conflicts with the flight.
-func FlagReason(flag *index.Entry) string {
-	if flag.Kind == index.Reservation {
-		return "outranked"
-	}
-	return flag.Kind.String()
 }
 
 func (p *Provider) describe(flight string, e *index.Entry, standing index.Standing) *Flight {

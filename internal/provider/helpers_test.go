@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -174,3 +175,17 @@ func ids(entries []*index.Entry) (list []index.ID) {
 }
 
 func errorOf[T any](_ T, err error) error { return err }
+
+func (w world) timeline(n *node) (steps []client.Step, events []string) {
+	w.Helper()
+	for page := (&client.Timeline{}); page.Steps == nil || page.Next != ""; {
+		var err error
+		page, err = n.Timeline(w.ctx(), operator, "f", page.Next)
+		require.NoError(w, err)
+		steps = append(steps, page.Steps...)
+	}
+	for _, s := range steps {
+		events = append(events, s.Event)
+	}
+	return steps, events
+}

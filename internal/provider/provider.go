@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/secret"
+	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -67,7 +68,7 @@ type Config struct {
 	Index   *index.Index
 	Log     Log
 	Book    *book.Book
-	Steps   *Steps
+	Steps   *timeline.Steps
 	Network Network
 	// Now is the node's clock.
 	Now    func() time.Time
@@ -89,6 +90,8 @@ type Provider struct {
 	Usage *usage.Meter
 	// News tells operators where their flights stand.
 	News *news.Room
+	// Timelines keeps each flight's steps.
+	Timelines *timeline.Keeper
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
@@ -101,7 +104,7 @@ type Provider struct {
 	log     Log
 	book    *book.Book
 	records records.Store
-	steps   *Steps
+	steps   *timeline.Steps
 	network Network
 	clock   func() time.Time
 	logger  *slog.Logger
@@ -147,6 +150,7 @@ func New(config Config) (*Provider, error) {
 		return nil, err
 	}
 	p.Usage = usage.New(p.proposer, p.book, p.Pair, p.Access)
+	p.Timelines = timeline.New(p.steps, timelineFlights{p}, p.proposer, p.book, p.Pair)
 	var stopBackups func()
 	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer()}, p.index, p.book)
 	p.tracker = newTracker(p)

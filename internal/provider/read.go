@@ -227,3 +227,18 @@ func (p *Provider) rememberName(ctx context.Context, id index.ID, name records.N
 		_ = p.book.Do(ctx, book.Txn{Puts: records.KeepName(id, name)}) // The next read tries again.
 	}
 }
+
+// timelineFlights implements timeline.Flights.
+type timelineFlights struct{ p *Provider }
+
+func (f timelineFlights) Named(ctx context.Context, c Caller, flight string) (*index.Entry, error) {
+	return f.p.freshFlight(ctx, c, flight)
+}
+
+func (f timelineFlights) Find(ctx context.Context, id index.ID) (*index.Entry, error) {
+	return f.p.find(ctx, id)
+}
+
+func (f timelineFlights) IsCertified(cursor uint64) bool { return f.p.log.IsCertified(cursor) }
+func (f timelineFlights) Resets() uint64                 { return f.p.Lineage().resets }
+func (f timelineFlights) RetentionUS() int64             { return f.p.Access.RetentionUS() }

@@ -38,12 +38,7 @@ func (r restorer) FlightIDs(name records.Name) []index.ID {
 	return []index.ID{plain, r.brand.On(plain)}
 }
 
-func (r restorer) Unsaved() (changes []backup.Change) {
-	for _, h := range r.steps.matching(func(h *heldStep) bool { return h.flag == nil }) {
-		changes = append(changes, backup.Change{Entry: h.entry, Filed: h.old == nil})
-	}
-	return changes
-}
+func (r restorer) Unsaved() []backup.Change { return r.steps.Unsaved() }
 
 func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err error) {
 	switch {

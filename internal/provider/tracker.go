@@ -294,27 +294,7 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 		}
 		s.Operator, latest.Flight = record.Operator, record.Flight
 	}
-	p.steps.noteLifted(s.News, latest)
-	known := map[index.ID]bool{}
-	for _, flag := range s.Flags {
-		known[flag.ID] = true
-	}
-	hazards := 0
-	for _, flag := range latest.Flags {
-		if known[flag.ID] && flag.Kind == index.Hazard {
-			hazards++
-		}
-	}
-	for _, flag := range latest.Flags {
-		if known[flag.ID] {
-			continue
-		} else if flag.Kind == index.Hazard {
-			hazards++
-		}
-		if flag.Kind != index.Hazard || hazards <= maxHazardSteps {
-			p.steps.add(&heldStep{entry: latest.Entry, flag: flag})
-		}
-	}
+	p.steps.NoteFlags(s.News, latest)
 	p.News.Publish(news.Addressed{News: latest, Operator: s.Operator})
 	return true
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// turnWork is how much searching one operator gets in each half of a turn, and leastWork what any search counts for.
 	turnWork, leastWork = 5 * time.Millisecond, 20 * time.Microsecond
-	// maxHazardSteps is how many hazards at a time a flight's timeline notes.
-	maxHazardSteps = 8
 )
 
 // workFor names whose share a search about an entry comes out of: its operator's, or

@@ -23,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -121,7 +122,7 @@ func (p *Provider) correction(told *records.Told, e *index.Entry) book.Txn {
 	}
 	p.logger.Warn("the pool has undone what an operator was told of a flight", "reservation", told.Entry.ID, "whole_flight", e == nil)
 	txn, stands := p.loss(told, e), cmp.Or(e, told.Entry)
-	step := records.Step{Step: stepTo(stands, "flagged"), Cursor: stands.Cursor, Flight: stands.ID}
+	step := records.Step{Step: timeline.StepTo(stands, "flagged"), Cursor: stands.Cursor, Flight: stands.ID}
 	step.At, step.Flag = time.UnixMicro(p.index.Present()).UTC(), &client.Flag{Reason: "undone", Reservation: stands.ID.String()}
 	if e == nil {
 		step.State = index.Cancelled.String()

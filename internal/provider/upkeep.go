@@ -34,7 +34,7 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	watch := newStopwatch()
 	p.duties.Every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.duties.Every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
-	p.duties.Every(ctx, timelineInterval, p.stepSaver(ctx))
+	p.Timelines.Start(ctx, &p.duties)
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	reseal := p.resealer()
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })

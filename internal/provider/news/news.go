@@ -257,3 +257,11 @@ func signal(wake chan struct{}) {
 	default:
 	}
 }
+
+// FlagReason says why an entry in News.Flags conflicts with the flight.
+func FlagReason(flag *index.Entry) string {
+	if flag.Kind == index.Reservation {
+		return "outranked"
+	}
+	return flag.Kind.String()
+}

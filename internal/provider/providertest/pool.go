@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/restrictions"
+	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -56,12 +57,13 @@ type Node struct {
 	*provider.Provider
 	*access.Gate
 	*usage.Meter
+	*timeline.Keeper
 	*restrictions.Desk
 	Name        string
 	Credentials client.PoolCredentials
 	Index       *index.Index
 	Book        *book.Book
-	Steps       *provider.Steps
+	Steps       *timeline.Steps
 	// IndexLog and BookLog inject faults.
 	IndexLog, BookLog *Log
 
@@ -145,7 +147,7 @@ func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, priv
 		Name: name, Index: x, IndexLog: shared.join(id, x, seat), BookLog: private.join("0", machine, seat),
 		Credentials: client.PoolCredentials{Operator: id + "-operator", Emergency: id + "-emergency", Provider: id + "-provider"},
 	}
-	n.Book, n.Steps = book.New(machine, n.BookLog), provider.NoteSteps(x, id)
+	n.Book, n.Steps = book.New(machine, n.BookLog), timeline.NoteSteps(x, id)
 	secret := sha256.Sum256([]byte("secret of " + id))
 	n.config = provider.Config{
 		ID: id, Node: name, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
@@ -173,7 +175,7 @@ func (n *Node) Restart(t testing.TB) {
 	var err error
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
-	n.Gate, n.Meter = n.Access, n.Usage
+	n.Gate, n.Meter, n.Keeper = n.Access, n.Usage, n.Timelines
 	n.Desk = restrictions.New(provider.WriterOf(n.Provider))
 	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
 }

@@ -135,16 +135,16 @@ func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 }
 
 // appendFlightHead opens an object with all that news of a flight carries.
-func appendFlightHead(dst []byte, news news.News) []byte {
-	e := news.Entry
-	dst = AppendString(append(dst, `{"id":`...), news.Flight)
+func appendFlightHead(dst []byte, n news.News) []byte {
+	e := n.Entry
+	dst = AppendString(append(dst, `{"id":`...), n.Flight)
 	dst = appendStanding(AppendID(append(dst, `,"reservation":`...), e.ID), e)
-	dst = append(appendOptional(dst, `,"handoff_overdue":`, news.HandoffOverdue), `,"flags":[`...)
-	if news.Undone {
+	dst = append(appendOptional(dst, `,"handoff_overdue":`, n.HandoffOverdue), `,"flags":[`...)
+	if n.Undone {
 		dst = append(AppendID(append(dst, `{"reason":"undone","reservation":`...), e.ID), "},"...)
 	}
-	for _, flag := range news.Flags {
-		dst = appendName(append(dst, `{"reason":`...), provider.FlagReason(flag))
+	for _, flag := range n.Flags {
+		dst = appendName(append(dst, `{"reason":`...), news.FlagReason(flag))
 		dst = append(AppendID(append(dst, `,"reservation":`...), flag.ID), "},"...)
 	}
 	return closeList(dst)

@@ -56,9 +56,9 @@ func (s *Server) readHistory(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getTimeline(ctx context.Context, c *Call) error {
-	return c.answer(s.provider.Timeline(ctx, c.Caller, c.id(), c.Query.Get("page")))
+	return c.answer(s.provider.Timelines.Timeline(ctx, c.Caller, c.id(), c.Query.Get("page")))
 }
 
 func (s *Server) getReservationTimeline(ctx context.Context, c *Call, id index.ID) error {
-	return c.answer(s.provider.ReservationTimeline(ctx, id, c.Query.Get("page")))
+	return c.answer(s.provider.Timelines.ReservationTimeline(ctx, id, c.Query.Get("page")))
 }

@@ -40,16 +40,16 @@ func mostUrgent(all []news.News) troubles {
 	slices.SortStableFunc(all, func(a, b news.News) int { return cmp.Compare(urgencyOf(b), urgencyOf(a)) })
 	found := troubles{Count: len(all), First: []client.FlightNews{}}
 	for _, n := range all[:min(len(all), maxTroubles)] {
-		news := client.FlightNews{
+		shown := client.FlightNews{
 			ID: n.Flight, Reservation: n.Entry.ID.String(), State: n.Entry.State.String(), HandoffOverdue: n.HandoffOverdue, Flags: []client.Flag{},
 		}
 		if n.Undone {
-			news.Flags = append(news.Flags, client.Flag{Reason: client.FlagUndone, Reservation: news.Reservation})
+			shown.Flags = append(shown.Flags, client.Flag{Reason: client.FlagUndone, Reservation: shown.Reservation})
 		}
 		for _, flag := range n.Flags[:min(len(n.Flags), maxTroubles)] {
-			news.Flags = append(news.Flags, client.Flag{Reason: provider.FlagReason(flag), Reservation: flag.ID.String()})
+			shown.Flags = append(shown.Flags, client.Flag{Reason: news.FlagReason(flag), Reservation: flag.ID.String()})
 		}
-		found.First = append(found.First, news)
+		found.First = append(found.First, shown)
 	}
 	return found
 }

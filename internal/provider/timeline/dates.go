@@ -1,4 +1,4 @@
-package provider
+package timeline
 
 // This file dates the steps of flags. They are found outside the ordered step, and a node that starts finds them late.
 

@@ -1,4 +1,4 @@
-package provider_test
+package timeline_test
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package provider
+package timeline
 
 // This file dates a step that has waited out a stall of the log.
 //

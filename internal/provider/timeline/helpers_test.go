@@ -1,0 +1,125 @@
+package timeline_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+type (
+	options = providertest.Options
+	node    = providertest.Node
+)
+
+var (
+	operator  = provider.Caller{Operator: "@operator"}
+	emergency = provider.Caller{Operator: "@emergency", MaxPriority: 100}
+)
+
+// The longitudes of two regions' middles.
+const inAlpha, inBravo = 0.05, 0.15
+
+// world is a pool on a fake clock.
+type world struct {
+	*testing.T
+	*providertest.Pool
+	start time.Time
+}
+
+func inPool(t *testing.T, o options, test func(w world)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) { test(world{t, providertest.New(t, o), time.Now()}) })
+}
+
+// ctx has a request's deadline, and is never late.
+func (w world) ctx() context.Context {
+	ctx, cancel := context.WithTimeout(attempts.AsDuty(w.Context()), 4500*time.Millisecond)
+	w.Cleanup(cancel)
+	return ctx
+}
+
+func (w world) wait(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+func (w world) until(sinceStart time.Duration) { w.wait(time.Until(w.start.Add(sinceStart))) }
+
+// plan hops between circles on the equator, staying for stay at each, from a time after the start.
+func (w world) plan(from, stay time.Duration, lngs ...float64) *geo.Plan {
+	var volumes []geo.Volume
+	for i, lng := range lngs {
+		start := w.start.Add(from + time.Duration(i)*stay)
+		volumes = append(volumes, geo.Volume{
+			Center: geo.LngLat{Lng: lng}, RadiusM: 100, FloorM: 100, CeilingM: 150,
+			Start: start.UnixMicro(), End: start.Add(stay).UnixMicro(),
+		})
+	}
+	plan, err := geo.NewPlan(volumes)
+	require.NoError(w, err)
+	return plan
+}
+
+// request is for an hour at one place, with details that name it.
+func (w world) request(lng float64) *provider.Request {
+	return &provider.Request{Plan: w.plan(0, time.Hour, lng), Details: fmt.Appendf(nil, `{"at":%v}`, lng)}
+}
+
+func replacing(f *provider.Flight, r *provider.Request) *provider.Request {
+	r.IfMatch = f.Entry.Token.String()
+	return r
+}
+
+func (w world) file(n *node, c provider.Caller, id string, r *provider.Request) *provider.Flight {
+	w.Helper()
+	f, _, err := n.File(w.ctx(), c, id, r)
+	require.NoError(w, err)
+	return f
+}
+
+// launch files and activates the operator's flight "f".
+func (w world) launch(n *node, plan *geo.Plan) *provider.Flight {
+	w.Helper()
+	w.file(n, operator, "f", &provider.Request{Plan: plan})
+	f, err := n.Activate(w.ctx(), operator, "f", "")
+	require.NoError(w, err)
+	return f
+}
+
+func (w world) cancel(n *node, c provider.Caller, id string) *provider.Flight {
+	w.Helper()
+	f, err := n.Cancel(w.ctx(), c, id, "")
+	require.NoError(w, err)
+	return f
+}
+
+func (w world) fails(status int, err error) provider.Error {
+	w.Helper()
+	e, ok := errors.AsType[*provider.Error](err)
+	require.True(w, ok, "wanted %d, got %v", status, err)
+	require.Equal(w, status, e.Status, e.Message)
+	return *e
+}
+
+// records counts the keys in a node's book that start with prefix.
+func (w world) records(n *node, prefix string) (count int) {
+	require.NoError(w, n.Book.Scan(book.Prefix(prefix), func(string, []byte) bool { count++; return true }))
+	return count
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+var twoNodes = options{Nodes: 2}
+
+const leg = 10 * time.Second
