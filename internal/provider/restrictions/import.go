@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -218,10 +219,12 @@ func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference
 	}, func(v *index.Verdict) bool { return v.Outcome == index.Superseded || v.Outcome == index.TooFast })
 }
 
-// stage sends zones side by side, and stops at the first that fails.
+// stage sends zones side by side, and stops at the first that fails. They compete for their provider's rate of writes,
+// so one may lose for longer than stepWait. It has not failed while others get through.
 func (m *Import) stage(ctx context.Context, sheaf index.Sheaf, zones []*index.Stage) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(geo.MaxVertices)
+	var staged atomic.Int64
 	for number, zone := range zones {
 		size := int64(max(zone.Plan.Vertices(), geo.MaxVertices/stagesAtOnce))
 		if room.Acquire(groupCtx, size) != nil {
@@ -230,26 +233,41 @@ func (m *Import) stage(ctx context.Context, sheaf index.Sheaf, zones []*index.St
 		zone.Sheaf, zone.Number = sheaf, number
 		group.Go(func() error {
 			defer room.Release(size)
-			return m.stageOne(groupCtx, zone)
+			for {
+				before := staged.Load()
+				crowded, err := m.stageOne(groupCtx, zone)
+				if err == nil {
+					staged.Add(1)
+					return nil
+				} else if !crowded || staged.Load() == before {
+					return err
+				}
+			}
 		})
 	}
 	return group.Wait()
 }
 
 // stageOne waits its turn if the node is busy. No outcome is unknown to the caller, since a sheaf changes nothing.
-func (m *Import) stageOne(ctx context.Context, zone *index.Stage) error {
+// crowded says that the zone was told to wait before it failed.
+func (m *Import) stageOne(ctx context.Context, zone *index.Stage) (crowded bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepWait)
 	defer cancel()
+	again := func(v *index.Verdict) bool {
+		crowded = crowded || v.Outcome == index.TooFast
+		return provider.IsTemporary(v)
+	}
 	for {
-		v, err := m.pool.Decide(ctx, replica.Ordinary, index.RareWork(zone),
-			func(uint64, *index.Verdict) (index.Command, error) { return zone, nil }, provider.IsTemporary)
+		v, err := m.pool.Decide(ctx, replica.Ordinary, index.RareWork(zone), func(uint64, *index.Verdict) (index.Command, error) { return zone, nil }, again)
 		switch {
 		case err == nil:
-			return provider.VerdictError(v)
+			return false, provider.VerdictError(v)
 		case hasStatus(err, http.StatusGatewayTimeout):
-			return errNotStaged
-		case !hasStatus(err, http.StatusTooManyRequests) || ctx.Err() != nil:
-			return err
+			return crowded, errNotStaged
+		case !hasStatus(err, http.StatusTooManyRequests):
+			return crowded, err
+		case ctx.Err() != nil:
+			return true, err
 		}
 		attempts.Pause(ctx, attempts.RetryPause)
 	}

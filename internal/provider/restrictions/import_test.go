@@ -127,6 +127,17 @@ func TestAnImportThatMeetsAQuotaChangesNothingAndLeavesNoSheaf(t *testing.T) {
 	})
 }
 
+func TestAnImportGoesAtItsProvidersRateOfWrites(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.Quotas.WritesPerSecond = 10 }}, func(w world) {
+		zones := edition{}
+		for i := range 200 { // So many wait at once that some wait for longer than a request may.
+			zones[fmt.Sprint(i)] = 0.05
+		}
+		require.NoError(w, errorOf(send(w.try("call", 0), w.near, w.file(zones), nil)))
+		w.holds(zones)
+	})
+}
+
 func TestAnAdmissionDuringAnImportIsKept(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		w.imports(first)
