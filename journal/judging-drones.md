@@ -32,6 +32,8 @@ Each drone of `aloft` now draws where it is, what happens to it and how it repor
 - **One clock made every place block all future time.** A place is booked only until the latest time at which a command can be answered. A node whose clock is fast, or that has just come through a stall, puts that a year or more ahead. Such a command used to wait. Now it was refused, by a hazard dated in the year 6536. One run of 90 s had 102 such refusals. The checker saw them only because the hazard's ten minutes missed the plan, so it now also bounds how long a listed hazard may last.
 - **Nine false heights pushed a true place out of the eight,** and a rival was cleared onto it. A script found that. The fault runs did not, because their next true report makes a new place.
 
+With both mended, four fault runs passed: seeds 11, 7201, 7202 and 7203, of 60 to 80 s, with 5,713 positions watched in all.
+
 ## A wrong guess
 
 The first rule for false alarms said that a drone which has always reported from inside its plan is `activated` whenever it does so again. Three answers in two runs broke it, and all three were right: the report had been held up, and the plan had ended meanwhile. The rule now applies only while the plan goes on.
