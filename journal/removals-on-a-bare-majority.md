@@ -51,3 +51,7 @@ Each removal is judged against the last *certified* seats, so removals in turn a
 - If a removed provider is heard by one that stays and not by another, as when it dies in that moment, the second may never learn that the amendment was certified.
 
 Three tests had demanded that such a pool certifies, and now demand that it does not, or remove running providers: `TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain`, `TestASecondNewcomerGetsNoSeatUntilTheFirstIsCertified` and `TestThreeThatRemainCertifyOnlyOnceEachHasCommittedTheRemovals`. The new ones are in `simulation/forfeit_test.go` and `e2e/forfeit_test.go`.
+
+## A second reader's runs
+
+Someone who had not written the rule tried it on real processes, and found nothing wrong. These pools certified again: three that removed a running provider, five that removed two running ones, four and five that removed a dead one, and five that removed one while another was down and then returned. So did pools of three and five that had removed dead providers under 280435f, and were then upgraded. A pool of three that removed a dead provider answered `majority`, and said why. All but one of these runs went on to a wiped log, a kill of every node, a newcomer and an audit, and kept their tier. No run had a liar or a cut.

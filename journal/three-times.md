@@ -75,8 +75,8 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 ## What it costs
 
 - After an outage with three providers back, or two slow clocks, old reservations keep their quota, and `clock` is up.
-- If most running providers restart with fast clocks, the present goes with them, where objections held it. Nothing is freed, but custody passes early and credentials that can expire are refused, until the clocks are corrected.
-- If most running clocks were slow and are corrected by a step, the present stays behind until four providers agree or those nodes restart. Reports and clearances go by the latest possible time meanwhile.
+- If most running providers restart with fast clocks, the present goes with them, where objections held it. Nothing is freed, but custody passes early and credentials that can expire get 503, until the clocks are corrected.
+- If most running machines sleep, or their clocks go slow after a quorum has borne them out and are later corrected by a step, the present stays behind until four providers agree or those nodes restart. Reports and clearances go by the latest possible time meanwhile.
 - A busy pool nearly always has a change waiting when it stalls, so it has no history of that stall, anywhere. Marking only the holdings in doubt would need a new format of page.
 - A node that has just started still waits for a majority's readings. No rule in the index can spare it, since before them the log is that of a pool which never stopped. So `attempts/present.go` is no simpler.
 
@@ -87,6 +87,31 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 | Four clocks go a year ahead, and the fifth provider is down | The pool was off for a year | Reservations end. Plans that are filed meanwhile have their owners' times, and nothing says whose clock made those |
 | Three clocks stand still through an outage of two minutes | The pool restarts at once, and two clocks go two minutes ahead | The three may clear a flight onto an overdue drone. Otherwise two clocks could stop every clearance near a drone |
 | A stall begins just as a page ends | The log goes on | That page shows the waiting write for its last quarter of a second. To know, it would have to stay open after its end |
+
+## What a second reader broke
+
+Someone who had not written the rule ran pools of 1, 2, 3 and 5 as real processes. In each run a drone at every running provider reported each second, and every provider filed a flight each 0.7 s. Meanwhile clocks jumped, restarted fast or stood still, and providers were killed, paused and upgraded from 280435f. Probes tried a stray drone's place, an overdue intent and two credentials. In the runs that asked history for every second, it never proved a flight over a second before it was sent, nor left out one that was answered over a second earlier. No reservation ended early within the budget.
+
+Five things were wrong. The first three came of one mistake: a guess that frees nothing was taken to be harmless.
+
+| Run | What happened | Now |
+|---|---|---|
+| Two of three, or three of five, restart an hour fast | The fast nodes refused every true report as too old, so a drone that left its plan got no place there. The other nodes called punctual drones nonconforming | Both go by the soonest possible time |
+| The same | A stray's hazard lay an hour ahead, so the booking beside it was not flagged. A good credential got 401 | A hazard starts at the soonest possible time. The credential gets 503 |
+| Two of three stand still through an outage | A credential that had expired worked at all three nodes, as in 280435f | It expires by the latest possible time |
+| Those two are then corrected | Their steps did not count, so the present stayed behind although every clock was right. This is how NTP treats a machine with no clock of its own | A step is held against a clock only once a quorum has borne that clock out |
+| The present goes a year ahead and comes back. This one was found by reading | A cancelled flight's hazard, or a declared one, had been lengthened to the false present, and stayed for the year | Lengthening a hazard dates it, so it is shortened again |
+
+The *soonest possible time* mirrors the latest: the slowest recent clock, kept between the earliest time and the present. The first try took it from current readings only. Three providers that restarted fast were then all of those for a moment, and a drone became overdue.
+
+| Choice | Its cost | The alternative |
+|---|---|---|
+| A drone is overdue by the soonest possible time | With a slow clock and no quorum after an outage, a silent drone's hazard waits for its minute of silence. Its place blocks meanwhile | By the present, two fast clocks put a hazard round every drone |
+| A standard intent is still overdue by the present | A false present gives it a hazard, which is taken back | It has no place, so its hazard is all that flags an earlier booking |
+| Credentials expire by the latest possible time | With three providers up, one fast clock gets them 503 | Asking for two clocks lets two slow ones keep them alive |
+| A step counts at a clock that no quorum has borne out | After a cold start with three up, two clocks that jump move the present | The two runs have one log, and a correction is the likelier |
+
+The schedules' promise that jumps never put the present ahead is now about clocks that a quorum had borne out. In return, the present must be right once most of the other clocks are corrected. These choices were weighed by argument, and only the first column was built.
 
 ## Tests that changed
 

@@ -193,7 +193,7 @@ func (g *Gate) expired(judgedBy int64, refusal error) error {
 	if err := g.log.Available(); err != nil {
 		return fail.Unavailable(fail.ThePool, err)
 	}
-	if judgedBy > g.proposer.Time()+index.ClockLead {
+	if judgedBy > g.proposer.Earliest()+index.ClockLead {
 		return fail.New(http.StatusServiceUnavailable, "no_majority", "the pool's time is in doubt, so this node cannot tell whether the credential has expired; try again")
 	}
 	return refusal

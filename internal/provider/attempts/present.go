@@ -145,9 +145,12 @@ func (p *Proposer) Time() int64 {
 	return own
 }
 
-// Earliest is the time by which a request is refused as past. Fast clocks at others may have put the present ahead,
-// so it is the node's own clock if that is earlier, and has not surely passed.
+// Earliest is the time by which a request is refused as past. Fast clocks may have put the present ahead, and
+// this node's may be one of them. So it is the slowest clock that nothing contradicts, or the node's own if that is earlier.
 func (p *Proposer) Earliest() int64 {
+	if soonest := p.Index.SoonestPossible(); soonest < p.Index.Present() {
+		return soonest
+	}
 	return max(p.Index.Earliest(), min(p.Now().UnixMicro(), p.Time()))
 }
 
@@ -157,7 +160,7 @@ func (p *Proposer) Latest() int64 {
 	if p.Starting() {
 		return anyTime
 	}
-	return max(p.Time(), p.Index.Latest(), p.counted(stopwatch()))
+	return max(p.Time(), p.Index.LatestPossible(), p.counted(stopwatch()))
 }
 
 // AnswerBy returns the latest time at which a clearance that is proposed now can be answered. The

@@ -27,7 +27,7 @@ type alarms struct {
 	*btree.BTreeG[alarm]
 	// next is the earliest's time, or geo.Forever. Any goroutine may read it.
 	next *atomic.Int64
-	// of is Entry.alarm or Entry.timer.
+	// of is Entry.alarm, Entry.due or Entry.timer.
 	of func(*Entry) (at int64, ok bool)
 }
 
@@ -73,6 +73,14 @@ func (e *Entry) alarm() (at int64, ok bool) {
 	case e.before4:
 		return e.alarmFormat3()
 	}
+	return 0, false
+}
+
+// due is alarm for a drone that reports. Its place protects it meanwhile, so it is overdue only by the soonest possible time.
+func (e *Entry) due() (at int64, ok bool) {
+	if e == nil || e.before4 || !e.isFlight() {
+		return 0, false
+	}
 	return e.until, e.State == Activated && e.Places.Newest() != nil
 }
 
@@ -112,7 +120,10 @@ func (s *state) ringAlarms() (done bool) {
 		}
 		return true
 	}
-	return s.legacy.Load() || ringDue(s.alarms, s.present()) && ringDue(s.timers, s.runTime())
+	if s.legacy.Load() {
+		return true
+	}
+	return ringDue(s.alarms, s.present()) && ringDue(s.dues, s.soonestPossible()) && ringDue(s.timers, s.runTime())
 }
 
 // ring acts on an alarm or a timer that is due, or on the end of a standard intent ahead of its time. That leaves the entry with a later alarm, or none.

@@ -105,8 +105,8 @@ func (e *Entry) isNews(dated int64, course Course) bool {
 }
 
 // recoversBy reports whether a newest report, from a plan that goes on until a time, makes the flight activated again. Declared volumes stop that too.
-func (e *Entry) recoversBy(dated, until, present int64) bool {
-	if e.State == Activated || e.sticks || until <= present {
+func (e *Entry) recoversBy(dated, until, soonest int64) bool {
+	if e.State == Activated || e.sticks || until <= soonest {
 		return false
 	}
 	return !e.declared || surelyAfter(dated, e.declaredAt)
@@ -133,7 +133,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 	case newest.Course.Astray():
 		e.brief, e.alarmed = e.brief || e.State == Activated, s.seq
 		e = s.restated(e, max(e.State, Nonconforming))
-	case e.recoversBy(newest.Dated, e.until, s.present()) && !s.hasDeclaredVolumes(e.ID):
+	case e.recoversBy(newest.Dated, e.until, s.soonestPossible()) && !s.hasDeclaredVolumes(e.ID):
 		e = s.restated(e, Activated)
 	}
 	return s.follow(r, e, sh, byReport)
@@ -157,7 +157,7 @@ func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
-	_, e.until = Unbroken(e.Plan, s.present())
+	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
 	e.beginsAloft = old.underWay(s.present()) && !wasPad
 	return s.follow(r, e, sh, byIndex)
@@ -200,7 +200,7 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 // escalated returns e in the state that time has brought it to.
 func (s *state) escalated(old, e *Entry) *Entry {
 	run, newest := s.runTime(), e.Places.Newest()
-	if e.State == Activated && newest != nil && (s.present() >= e.until || run >= e.heard+LinkLife) {
+	if e.State == Activated && newest != nil && (s.soonestPossible() >= e.until || run >= e.heard+LinkLife) {
 		e = s.restated(e, Nonconforming)
 	}
 	if old.State == Activated && e.State != Activated {

@@ -10,7 +10,8 @@ import (
 //   - Run time counts lifetimes. It never leaps or goes back, and stands still while the pool is off.
 //   - Pool time frees sky. That cannot be taken back, so it trails when in doubt.
 //   - The present is the best guess. It drives handoffs and states, may go back, and frees nothing.
-//   - The latest possible time is what a new clearance must allow for.
+//   - The soonest and the latest possible time lie on either side of it. Whatever protects sky covers both.
+//     Nothing is refused as past before the soonest, and no credential outlives the latest.
 //
 // readings.go says how they move. Only an amendment sets pool time back: see charter.Charter.TimeSetBackTo.
 //
@@ -29,7 +30,7 @@ const (
 	alarmingGap = 3 * second
 )
 
-// clock is the pool's time. From format 4, now <= earliest <= present.
+// clock is the pool's time. From format 4, now <= earliest <= soonest <= present.
 type clock struct {
 	// now is pool time: the earliest time, as far as a majority's clocks have reached it. It is zero until a majority has sent a reading.
 	now int64
@@ -43,6 +44,8 @@ type clock struct {
 	wanted int64
 	// present is the middle of the recent readings, less their steps, unless that is before earliest. It goes back only by over ClockLead.
 	present int64
+	// soonest is the slowest recent clock, as far as that lies between earliest and present.
+	soonest int64
 	// latest is the latest time that two clocks read and no majority's contradict, or zero.
 	latest int64
 	// utmost is the same for a time that one clock reads. It is no earlier than the true time, unless a majority are slow.
@@ -65,6 +68,9 @@ type watch struct {
 	counted int64
 	// stepped is how far its clock has been set ahead under a running stopwatch. It is zero while the clock agrees with the present.
 	stepped int64
+	// borneOut says that a quorum of clocks has agreed with this one since its stopwatch started.
+	// Until then the clock may have started slow, so a step ahead may be its correction, and does not count as stepped.
+	borneOut bool
 	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
 	jumped bool
 	paced  int64
@@ -89,6 +95,7 @@ func (w *watch) fields(k *codec) {
 		number(k, &w.seq)
 		number(k, &w.brokeAt)
 		number(k, &w.stepped)
+		k.flag(&w.borneOut)
 	}
 }
 
@@ -108,6 +115,7 @@ func (c *clock) fields(k *codec) {
 			k.flag(&c.disputed)
 		} else {
 			number(k, &c.earliest)
+			number(k, &c.soonest)
 			number(k, &c.lent)
 		}
 		c.dating.fields(k)
@@ -172,6 +180,14 @@ func (s *state) runTime() int64 { return s.clock.steady }
 // latestPossible is the latest time that any uncontradicted clock reads, and never before the present.
 func (s *state) latestPossible() int64 { return max(s.present(), s.clock.utmost) }
 
+// soonestPossible is the present, unless a clock reads an earlier time that stopwatches and a quorum have yet to pass.
+func (s *state) soonestPossible() int64 {
+	if s.clock.soonest < s.present()-ClockLead && !s.before4.Load() {
+		return s.clock.soonest
+	}
+	return s.present()
+}
+
 // earliestPossible is what a reading says that its node has heard.
 func (s *state) earliestPossible() int64 {
 	if s.before4.Load() {
@@ -208,7 +224,7 @@ func (s *state) setTimeBack(to time.Time) {
 		s.setTimeBack3()
 		return
 	}
-	s.clock.earliest, s.clock.dating.waiting = s.clock.now, unheard{}
+	s.clock.earliest, s.clock.soonest, s.clock.dating.waiting = s.clock.now, s.clock.now, unheard{}
 	for _, a := range s.accounts {
 		a.watch.counted = 0
 	}
@@ -227,6 +243,9 @@ func (x *Index) Earliest() int64 { return x.state.Load().shownEarliest.Load() }
 
 // Latest is the latest time that two of the pool's clocks allow it to be.
 func (x *Index) Latest() int64 { return max(x.Present(), x.state.Load().shownLatest.Load()) }
+
+// SoonestPossible is the present, or an earlier time that an uncontradicted clock reads.
+func (x *Index) SoonestPossible() int64 { return x.state.Load().shownSoonest.Load() }
 
 // LatestPossible is the latest time that any uncontradicted clock reads.
 func (x *Index) LatestPossible() int64 { return x.state.Load().places.shownLatest.Load() }

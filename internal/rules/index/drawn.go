@@ -41,7 +41,7 @@ func (s *state) drawHazard(e *Entry, anew bool) {
 	}
 	volumes := e.hazardSpace(drawn, present)
 	for i := range volumes {
-		volumes[i].Start, volumes[i].End = present, s.latest()+left
+		volumes[i].Start, volumes[i].End = s.soonestPossible(), s.latest()+left
 	}
 	if left <= 0 || drawn != nil && !anew && drawn.servesFor(e.State, volumes) {
 		return

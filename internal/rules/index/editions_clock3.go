@@ -38,7 +38,7 @@ func (s *state) hearBefore4(party string, c *Clock) {
 // takeOverClock starts format 4's times. Format 3's present was a lower bound, so it becomes the earliest time.
 func (s *state) takeOverClock() {
 	t, d := &s.clock, &s.clock.dating
-	t.earliest, t.present, t.clock3 = s.present(), s.present(), clock3{}
+	t.earliest, t.soonest, t.present, t.clock3 = s.present(), s.present(), s.present(), clock3{}
 	if d.at == 0 { // A snapshot of v0.4.0 has none of its minute, so a period must begin at the next reading.
 		d.at = t.now
 	} else {

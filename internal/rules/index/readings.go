@@ -41,6 +41,9 @@ func (s *state) hear(party string, c *Clock) {
 	// The first provider back from a stop must not make a quorum with readings from before it.
 	together := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).ranked(reading)
 	agreed := together.reachedBy(leapQuorum(members))
+	if together.near(c.Now) >= leapQuorum(members) {
+		s.accounts[party].watch.borneOut = true
+	}
 	if t.now == 0 {
 		agreed = t.wanted // A new pool has nothing to free.
 	}
@@ -54,6 +57,8 @@ func (s *state) hear(party string, c *Clock) {
 	if middle > t.present || middle < t.present-ClockLead {
 		t.present = middle
 	}
+	// Two fast clocks and a right one give the same log as two right ones and a slow one.
+	t.soonest = min(max(t.earliest, clocks[0]), t.present)
 
 	uncontradicted := len(current) - majority + 1
 	latest := current.ranked(unstepped).reachedBy(max(two, uncontradicted))
@@ -71,8 +76,9 @@ func (s *state) take(party string, c *Clock, members *charter.Charter) {
 	if restarted || max(passed, c.Now-w.last.Now, w.last.Now-c.Now) > ClockLead {
 		w.brokeAt = s.seq
 	}
+	w.borneOut = w.borneOut && !restarted
 	switch step := c.Now - w.last.Now - passed; {
-	case restarted || w.last.Now == 0 || c.Now <= s.present()+ClockLead:
+	case !w.borneOut || c.Now <= s.present()+ClockLead:
 		w.stepped = 0
 	case max(step, -step) > ClockLead:
 		w.stepped = min(max(w.stepped+step, 0), c.Now-s.present())
@@ -127,6 +133,13 @@ func (ws watches) ranked(timeOf func(*watch) int64) ranking {
 	}
 	slices.Sort(times)
 	return times
+}
+
+// near returns how many of the times are within ClockLead of one.
+func (r ranking) near(at int64) int {
+	first, _ := slices.BinarySearch(r, at-ClockLead)
+	end, _ := slices.BinarySearch(r, at+ClockLead+1)
+	return end - first
 }
 
 // reachedBy returns the latest time that so many providers have reached, or zero if there are fewer.

@@ -43,7 +43,7 @@ func (e *Entry) isDatedAfter(now int64) bool {
 func (s *state) coverIntent(e *Entry, now int64) {
 	var volumes []geo.Volume
 	for _, v := range s.whole(e).Volumes() {
-		v.Start, v.End = min(now, s.present()), min(v.End, now+HazardLife)
+		v.Start, v.End = min(now, s.soonestPossible()), min(v.End, now+HazardLife)
 		volumes = appendDuring(volumes, v, v.Start, v.End)
 	}
 	if p, err := geo.NewPlan(volumes); err == nil {
@@ -54,14 +54,26 @@ func (s *state) coverIntent(e *Entry, now int64) {
 // redrawAfterLeap is for the moment after pool time or the present has leapt, either way. It comes before anything expires.
 func (s *state) redrawAfterLeap() {
 	s.rearmIntents()
-	misdated := func(e *Entry) bool { return e.Drawing == ByIndex && e.StateSince > s.present() }
-	for _, id := range s.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || misdated(e)) }) {
+	for _, id := range s.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || s.isMisdated(e)) }) {
 		s.retimeHazard(s.row(id))
 	}
 	for _, id := range s.idsOf(func(e *Entry) bool { return e.isFlight() && e.State.Flying() && e.State != Activated }) {
 		r := s.row(id)
 		s.follow(r, new(*r.entry), nil, byIndex)
 	}
+}
+
+// isMisdated reports whether a hazard has its times from a present that has since gone back.
+func (s *state) isMisdated(hazard *Entry) bool {
+	switch {
+	case hazard.StateSince <= s.present():
+		return false
+	case hazard.Drawing == ByIndex:
+		return true
+	case hazard.Source == FromStandard: // Only its manager may change it.
+		return false
+	}
+	return hazard.Expires > s.present()+HazardLife+ClockLead // No true declaration lasts so long.
 }
 
 func (s *state) idsOf(wanted func(*Entry) bool) (ids []ID) {
@@ -95,7 +107,7 @@ func (s *state) rearmIntents() {
 }
 
 // retimeHazard makes a hazard last from the present for as long as its places do, or for HazardLife if it has none.
-// It leaves one that does so already, near enough.
+// It leaves one that does so already, near enough. It dates the hazard anew, so that it is retimed again if this present proves false.
 func (s *state) retimeHazard(r row) {
 	present, left := s.present(), HazardLife
 	if len(r.entry.Places) > 0 {
@@ -106,11 +118,11 @@ func (s *state) retimeHazard(r row) {
 	}
 	volumes := r.entry.Plan.Volumes()
 	for i := range volumes {
-		volumes[i].Start, volumes[i].End = min(volumes[i].Start, present), present+left
+		volumes[i].Start, volumes[i].End = min(volumes[i].Start, s.soonestPossible()), present+left
 	}
 	if p, err := geo.NewPlan(volumes); err == nil { // Only its times differ from a valid plan's.
 		e := *r.entry
-		e.Plan, e.Token, e.weight, e.StateSince, e.Expires = p, newToken(e.Token, s.cursor), weigh(p), min(e.StateSince, present), present+left
+		e.Plan, e.Token, e.weight, e.StateSince, e.Expires = p, newToken(e.Token, s.cursor), weigh(p), present, present+left
 		s.write(r, &e, newShape(p))
 	}
 }

@@ -138,7 +138,7 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 		return 0
 	case c.Course.Astray() && e.State == Activated:
 		return 0
-	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownPresent.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):
+	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownSoonest.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):
 		return 0
 	}
 	return newest.seq

@@ -304,6 +304,7 @@ func (s *state) load(entries []*Entry) {
 		t.Load(r)
 		s.expiry.replace(row{}, r)
 		s.alarms.replace(nil, e)
+		s.dues.replace(nil, e)
 		s.timers.replace(nil, e)
 		s.places.replace(nil, e)
 		s.loadHold(e)

@@ -28,6 +28,7 @@ type state struct {
 	sheaves *table      // by Sheaf.place
 	expiry  expiry
 	alarms  alarms
+	dues    alarms
 	timers  alarms
 	solids  []solid                     // the least lately used first
 	holds   map[ID][len(holdKinds)]hold // by flight, while format 3's log is replayed
@@ -46,7 +47,7 @@ type state struct {
 	shownSeq, shownFloor              atomic.Uint64
 	shownNow, shownSteady             atomic.Int64
 	shownPresent, shownHeard          atomic.Int64
-	shownEarliest                     atomic.Int64
+	shownEarliest, shownSoonest       atomic.Int64
 	shownGap, shownLatest, shownDoubt atomic.Int64
 
 	sky    sky
@@ -117,7 +118,8 @@ func newState() *state {
 	byID := func(a, b row) bool { return idLess(a.id, b.id) }
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
-		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms((*Entry).alarm), timers: newAlarms((*Entry).timer),
+		hazards: map[ID][]ID{}, accounts: map[string]*account{},
+		alarms: newAlarms((*Entry).alarm), dues: newAlarms((*Entry).due), timers: newAlarms((*Entry).timer),
 		places: placeIndex{handles: map[*Place]space.Handle{}}, deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
@@ -129,6 +131,7 @@ func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
 	s.shownPresent.Store(s.present())
 	s.shownEarliest.Store(s.earliestPossible())
+	s.shownSoonest.Store(s.soonestPossible())
 	s.shownLatest.Store(s.clock.latest)
 	s.shownHeard.Store(s.clock.dating.heard)
 	s.shownDoubt.Store(s.clock.utmost - s.present())
@@ -226,6 +229,7 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 	s.alarms.replace(old.entry, e)
 	s.mu.Unlock()
+	s.dues.replace(old.entry, e)
 	s.timers.replace(old.entry, e)
 	s.places.replace(old.entry, e)
 	s.expiry.replace(old, next)

@@ -28,6 +28,7 @@ const (
 	countsFromItsTurn mistake = "a count starts at its reading's turn in the log"
 	bareMiddle        mistake = "the present is the middle of the clocks and no more"
 	stepsCount        mistake = "a clock that is set ahead under a running stopwatch moves the present"
+	noCorrections     mistake = "a step ahead never counts, even at a clock that no quorum has borne out"
 	presentOnlyRises  mistake = "the present never goes back"
 	runTimeLeaps      mistake = "run time gains a whole leap"
 )
@@ -35,7 +36,7 @@ const (
 type modelWatch struct {
 	last                               Clock
 	count, stepped, at, broke, expires int64
-	inRound                            bool
+	inRound, borneOut                  bool
 }
 
 type timeModel struct {
@@ -78,13 +79,16 @@ func (m *timeModel) hear(provider int, c Clock) {
 		w.stepped = max(0, min(w.stepped+step, c.Now-m.t.present))
 	}
 	if c.Stopwatch != w.last.Stopwatch {
-		w.count, w.stepped, w.broke = 0, 0, m.turn
+		w.count, w.stepped, w.broke, w.borneOut = 0, 0, m.turn, false
 	} else if w.count += passed; max(passed, c.Now-w.last.Now, w.last.Now-c.Now) > 2*second {
 		w.broke = m.turn
 	}
+	if !w.borneOut && m.mistake != noCorrections {
+		w.stepped = 0
+	}
 	w.count = max(w.count, unless(m, countsFromItsTurn, m.t.earliest, min(c.Heard, m.t.earliest)))
 	w.last, w.at, w.expires, w.inRound = c, m.turn, m.round+int64(all)+1, true
-	m.move(w.broke)
+	m.move(w)
 
 	heard := 0
 	for _, w := range m.watches {
@@ -101,8 +105,8 @@ func (m *timeModel) hear(provider int, c Clock) {
 	}
 }
 
-func (m *timeModel) move(ownBreak int64) {
-	all, t := len(m.watches), &m.t
+func (m *timeModel) move(own *modelWatch) {
+	all, t, ownBreak := len(m.watches), &m.t, own.broke
 	majority := all/2 + 1
 	two := min(2, majority)
 	clock := func(k int, from int64) int64 {
@@ -117,6 +121,8 @@ func (m *timeModel) move(ownBreak int64) {
 
 	quorum := max(majority, min(majority+1, all-1))
 	quorum = unless(m, majorityLeaps, majority, unless(m, allButOneLeap, max(majority, all-1), quorum))
+	apart, among := m.highest(quorum, max(broke, ownBreak), func(w modelWatch) int64 { return min(w.last.Now-own.last.Now, own.last.Now-w.last.Now) })
+	own.borneOut = own.borneOut || among >= quorum && apart >= -2*second
 	if t.pool == 0 {
 		t.earliest = clock(majority, 0)
 	}

@@ -26,6 +26,8 @@ type seat struct {
 	slept, wasWrong bool
 	// startedRight says that its clock and stopwatch have been right since it started.
 	startedRight bool
+	// borneOut says that a quorum of right clocks has surely run with it since it started, and metQuorum that one may have agreed with it.
+	borneOut, metQuorum bool
 	// late holds its readings back for the whole phase. queue has those that have yet to reach the log.
 	late  bool
 	queue []Clock
@@ -41,7 +43,8 @@ type schedule struct {
 	truth int64
 	// quorum is how many right clocks must bring pool time up to date.
 	quorum int
-	// anyStartedFast is set once a node has started with a fast clock, which looks like an outage.
+	// anyStartedFast is set once a node has started with a fast clock, which looks like an outage,
+	// or a clock has gone ahead before a quorum bore it out, which looks like a correction.
 	anyStartedFast bool
 	broken         error
 }
@@ -97,6 +100,7 @@ func (s *schedule) hasLiar() bool {
 
 func (s *schedule) restart(p *seat) {
 	p.up, p.name, p.zero, p.startedRight = true, s.r.Uint64(), s.truth, true
+	p.borneOut, p.metQuorum = false, false
 }
 
 func (s *schedule) beginPhase(outage int64, suspects []int, mayBeLate bool) {
@@ -128,7 +132,7 @@ func (s *schedule) beginPhase(outage int64, suspects []int, mayBeLate bool) {
 	for i := range s.seats {
 		p := &s.seats[i]
 		p.startedRight = p.startedRight && !p.wrong && !p.slept
-		s.anyStartedFast = s.anyStartedFast || p.offset > 0 && p.zero == s.truth
+		s.anyStartedFast = s.anyStartedFast || p.offset > 0 && !p.borneOut
 	}
 }
 
@@ -162,8 +166,18 @@ func (s *schedule) run(rounds int, afterOutage bool) {
 			}
 		}
 	}
+	s.noteQuorum()
 	if rounds > 2*len(s.seats)+4 {
 		s.checkSettled(halfway)
+	}
+}
+
+// noteQuorum is for the end of a phase, in which each provider has read its clock at least twice.
+func (s *schedule) noteQuorum() {
+	for i := range s.seats {
+		p := &s.seats[i]
+		p.borneOut = p.borneOut || isRight(p) && s.count(isRight) >= s.quorum
+		p.metQuorum = p.metQuorum || s.count(func(*seat) bool { return true }) >= s.quorum
 	}
 }
 
@@ -210,8 +224,8 @@ func (s *schedule) checkSettled(secondAgo times) {
 	if right > running/2 {
 		s.check(t.present <= s.truth, "the present comes back once most running clocks are right")
 	}
-	if s.count(func(p *seat) bool { return isRight(p) && p.startedRight }) > running/2 {
-		s.check(isNow(t.present), "the present is right if most running clocks have been since they started")
+	if s.count(func(p *seat) bool { return isRight(p) && (p.startedRight || !p.metQuorum) }) > running/2 {
+		s.check(isNow(t.present), "the present is right if most running clocks have been since they started, or were corrected before a quorum ran")
 	}
 	if right >= s.majority() {
 		s.check(isNow(t.latest), "a majority's right clocks contradict any others")
@@ -237,7 +251,7 @@ func TestTheModelOfTimeKeepsItsPromises(t *testing.T) {
 func TestTheSchedulesOfTimeFindEachPlantedMistake(t *testing.T) {
 	for _, m := range []mistake{
 		majorityLeaps, allButOneLeap, noBreaks, oneBreak, noOwnBreak, fewTakeBack, fastestStopwatch, countsFromItsTurn, bareMiddle,
-		stepsCount, presentOnlyRises, runTimeLeaps,
+		stepsCount, noCorrections, presentOnlyRises, runTimeLeaps,
 	} {
 		found, seeds := 0, uint64(5000)
 		for seed := uint64(0); seed < seeds && (found == 0 || effort.Long()); seed++ {

@@ -222,8 +222,6 @@ func (s *Server) fresh(ctx context.Context) error {
 	return admission.Await(ctx, admission.Pool, s.Log.Barrier)
 }
 
-func (s *Server) poolTime() time.Time { return time.UnixMicro(s.Registry.Index().Present()) }
-
 // now is the best guess at the true time, whatever this node's clock says.
 func (s *Server) now() time.Time { return time.UnixMicro(s.Proposer.Time()) }
 
@@ -256,7 +254,7 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	if errors.Is(err, issuers.ErrNoKeys) {
 		return nil, refuse(http.StatusServiceUnavailable, "the access token cannot be judged yet: %v", issuers.ErrNoKeys)
 	} else if err != nil {
-		if pool := s.poolTime(); latest.Sub(pool) > clockDoubt {
+		if pool := time.UnixMicro(s.Registry.Index().SoonestPossible()); latest.Sub(pool) > clockDoubt {
 			// A node with no majority may not know the pool's time either.
 			if _, err := verifier.Verify(bearer, pool); err == nil || s.Log.Available() != nil {
 				return nil, errTimeInDoubt

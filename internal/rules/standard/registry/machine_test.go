@@ -187,7 +187,7 @@ func busyMachine(t testing.TB) (*Machine, *traffic) {
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
 	m, _ := busyMachine(t)
 	hash := m.state.Load().hash([32]byte{})
-	require.Equal(t, "319d5d846494a703d6ac31f315aaae73d09b9681ca369420ced9fc9176bfe25b", hex.EncodeToString(hash[:]))
+	require.Equal(t, "7561bb53cb673a8bf7cc909ed6f3908c2089c9cfe12d5aff245cccb1cac03b82", hex.EncodeToString(hash[:]))
 }
 
 func TestFormat3KnowsNeitherDownNorAnActivatedStart(t *testing.T) {
