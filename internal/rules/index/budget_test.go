@@ -182,6 +182,7 @@ func costlyCommit(r *rand.Rand, id int) *Commit {
 // Replicas prepare at different moments, start from different snapshots and have
 // differently shaped indexes. They must agree on what is Costly, and on every budget.
 func TestReplicasAgreeOnCostlyShapes(t *testing.T) {
+	t.Parallel()
 	effort.NeedsFull(t)
 	outcomes := map[Outcome]int{}
 	for seed := range uint64(12) {

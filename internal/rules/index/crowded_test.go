@@ -29,6 +29,7 @@ func jostler(r *rand.Rand, id int) *Commit {
 }
 
 func TestACrowdedPadAgainstBruteForce(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		p, m := newPool(t), model{}
 		p.Observe(m)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/base/known"
 )
 
@@ -34,9 +33,10 @@ func (s *seats) stall(length int64, change func()) {
 // Two clocks go wrong at a time, providers come and go, and the log stops or stalls. Wherever history
 // has a page, it shows the changes that had truly been made by then, to within three seconds.
 func TestHistoryIsRightOrDoesNotKnowUnderDrawnFaults(t *testing.T) {
+	t.Parallel()
 	const slack = 3 * second
 	asked, answered := 0, 0
-	for seed := range effort.Pick[uint64](40, 400, 5000) {
+	for seed := range schedules(40, 400, 5000) {
 		r := rand.New(rand.NewPCG(seed, 5))
 		s, history := chronicled(t)
 		var made []int64

@@ -11,6 +11,7 @@ import (
 
 // Flights and intents crowd into one place, and change their priorities, their states and the way in which they declare.
 func TestNoOrderOfWritesGivesOneSkyToTwoOfOnePriority(t *testing.T) {
+	t.Parallel()
 	granted := 0
 	for seed := range uint64(300) {
 		rng, p, everPlain := rand.New(rand.NewPCG(seed, 0)), newPool(t), false

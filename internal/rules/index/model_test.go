@@ -184,6 +184,7 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 }
 
 func TestAgainstBruteForce(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		p, m := newPool(t), model{}
 		p.Observe(m)

@@ -118,12 +118,14 @@ func runCity(t *testing.T, strayShare float64) *city {
 }
 
 func TestPunctualDronesSeldomWriteAndRefuseNobody(t *testing.T) {
+	t.Parallel()
 	c := runCity(t, 0)
 	require.Zero(t, c.astray)
 	require.Zero(t, c.refused)
 }
 
 func TestSmallExcursionsCloseLittle(t *testing.T) {
+	t.Parallel()
 	c := runCity(t, 0.055)
 	require.GreaterOrEqual(t, 20*c.astray, c.reports, "5% of the reports are outside their plans")
 	require.Less(t, 100*c.refused, c.asked)

@@ -276,6 +276,7 @@ func TestAnyProviderThatProvesThePassMayReport(t *testing.T) {
 }
 
 func TestDamagedReportsAreSafe(t *testing.T) {
+	t.Parallel()
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, minute), disc(1020, 1000, 30, 0, hour)))
 	whole := Encode(p.givingBack(f, 1000, Cut{Sooner: second}, Cut{}))

@@ -25,6 +25,7 @@ func crowded(t *testing.T) pool {
 }
 
 func TestCrowd(t *testing.T) {
+	t.Parallel()
 	p := crowded(t)
 	all := rectangle(0, 0, 20_000, 2000, 0, 5*hour)
 

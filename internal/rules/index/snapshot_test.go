@@ -44,6 +44,7 @@ func TestSnapshotIsOfTheMomentItWasTaken(t *testing.T) {
 
 // Any byte that can change without changing the hash is state that the hash misses.
 func TestDoctoredSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, hour)))
 	p.must(Done, "a", stray(f, Contingent, pad(0, minute)))

@@ -12,6 +12,7 @@ import (
 // A dry run remembers no pad, so it says what each delay must be. The twin prepares each
 // command one turn early, and is now and then replaced by a snapshot.
 func TestWhatIsRememberedOfABookedPadChangesNoDelay(t *testing.T) {
+	t.Parallel()
 	skipped := 0
 	for seed := range uint64(20) {
 		rng, p, twin := rand.New(rand.NewPCG(seed, 1)), newPool(t), newPool(t)

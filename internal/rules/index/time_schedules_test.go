@@ -243,12 +243,14 @@ func modelWith(m mistake) func(int) timekeeper {
 }
 
 func TestTheModelOfTimeKeepsItsPromises(t *testing.T) {
-	for seed := range effort.Pick[uint64](500, 5000, 100_000) {
+	t.Parallel()
+	for seed := range schedules(500, 5000, 100_000) {
 		require.NoError(t, runSchedule(seed, modelWith(noMistake)), "seed %d", seed)
 	}
 }
 
 func TestTheSchedulesOfTimeFindEachPlantedMistake(t *testing.T) {
+	t.Parallel()
 	for _, m := range []mistake{
 		majorityLeaps, allButOneLeap, noBreaks, oneBreak, noOwnBreak, fewTakeBack, fastestStopwatch, countsFromItsTurn, bareMiddle,
 		stepsCount, noCorrections, presentOnlyRises, runTimeLeaps,
@@ -283,15 +285,24 @@ func (x *indexTimes) times() times {
 }
 
 func TestTheIndexKeepsThePromisesOfTime(t *testing.T) {
+	t.Parallel()
 	var members []charter.Provider
 	var ids []string
 	for i := range 25 {
 		ids = append(ids, fmt.Sprint("p", i))
 		members = append(members, member(ids[i]))
 	}
-	for seed := range effort.Pick[uint64](100, 1500, 20_000) {
+	for seed := range schedules(100, 1500, 20_000) {
 		require.NoError(t, runSchedule(seed, func(providers int) timekeeper {
 			return &indexTimes{emptyPool(t, func(c *charter.Charter) { c.Providers, c.Authorities = members[:providers], nil }), ids}
 		}), "seed %d", seed)
 	}
+}
+
+// schedules is how many to draw. The race detector runs with -short, and would take minutes over a full run's.
+func schedules(quick, full, long uint64) uint64 {
+	if testing.Short() {
+		return quick
+	}
+	return effort.Pick(quick, full, long)
 }
