@@ -83,6 +83,6 @@ One cost is larger than it reads above. From the moment that the passes are repl
 
 ## Two small ones beside it
 
-**A change that left out `details` erased them.** Keeping them is what the command line already did by hand. The node copies them from the version that the change names, before it takes the fingerprint, so a repeat is still known. `{}` erases them. Under `If-Match: *` no version is named, so a change of the details that lands in the same moment can be overwritten, as it can by any such request.
+**A change that left out `details` erased them.** Keeping them is what the command line already did by hand. The node copies them from the version that the change names, before it takes the fingerprint, so a repeat is still known. `{}` erases them. Under `If-Match: *` no version is named, and the first build put back the old details over a change that landed meanwhile. Now each attempt reads them again after it has taken its basis, so the fence catches such a change, at the cost of one more barrier. Naming the version that was read would also do, but such a commit cannot carry its call's name, so a repeat could apply twice.
 
 **A filing's repeat got 504 once the plan had changed.** The first guess was to know the repeat by its fingerprint and basis. That is wrong: a client with an old basis that sends the same plan would be told of a clearance that another client has since replaced. So a filing now bears its call's name, in 8 bytes. Filings are remembered apart from other calls, whose 16 MiB they would otherwise fill. The cost to a peak was not measured.

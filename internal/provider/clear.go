@@ -96,7 +96,8 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err == nil {
 		err = t.refuseLost()
 	}
-	if err == nil && r.IfMatch != "" && len(r.Details) == 0 {
+	keepsDetails := r.IfMatch != "" && len(r.Details) == 0
+	if err == nil && keepsDetails {
 		r, err = p.keepingDetails(ctx, id, *r)
 	}
 	if err != nil {
@@ -104,6 +105,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit(), replaces: r.IfMatch != ""}
 	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), r.fingerprint(p.secret, id)
+	if keepsDetails && r.IfMatch == "*" {
+		a.ofAnyVersion = r
+	}
 	refuse := func(err error) (*Flight, bool, error) {
 		err = p.unlessClosed(ctx, id, err)
 		if earlier := p.grantedBefore(ctx, id); earlier != nil && isForbidden(err) {
@@ -195,6 +199,8 @@ type filing struct {
 	saved  *book.Pending // the latest attempt's draft
 	// replaces says that the request is a change.
 	replaces bool
+	// ofAnyVersion is the request, if it keeps the details of whichever version it replaces.
+	ofAnyVersion *Request
 	// keyIsCostly says that the search for its key has run out of time.
 	keyIsCostly bool
 }
@@ -207,6 +213,9 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		return nil, err
 	}
 	return a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
+		if err := a.retakeDetails(ctx); err != nil {
+			return nil, err
+		}
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
@@ -215,6 +224,19 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		}
 		return &a.commit, nil
 	}, isTemporaryOrMissed)
+}
+
+// retakeDetails is for a change that names no version. A colleague may change the details while it is on
+// its way. So each attempt reads them after it has taken its basis, and any later change supersedes that attempt.
+func (a *filing) retakeDetails(ctx context.Context) error {
+	if a.ofAnyVersion == nil {
+		return nil
+	}
+	r, err := a.p.keepingDetails(ctx, a.commit.ID, *a.ofAnyVersion)
+	if err == nil {
+		a.record.Details, a.commit.Fingerprint = r.Details, r.fingerprint(a.p.secret, a.commit.ID)
+	}
+	return err
 }
 
 // save starts saving an attempt's draft, waits for that if it is of a change, and puts the commit on the same basis. behind says
