@@ -150,3 +150,17 @@ func TestACutOffNodeWithAWrongClockCallsNoCredentialExpired(t *testing.T) {
 		require.NoError(t, errorOf(a.Authenticate(w.ctx(), issued.Token)))
 	})
 }
+
+func TestADoubtThatEndsWhileACredentialIsJudgedGivesNo401(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		issued, err := a.Access.Issue(w.ctx(), admin, access.Credential{Operator: "acme", Expires: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		a.IndexLog.Cut(true)
+		a.SetClock(24 * time.Hour)
+		w.wait(0)
+		a.AtNextClockReading(func() { a.IndexLog.Cut(false) })
+		w.fails(503, errorOf(a.Access.Authenticate(w.ctx(), issued.Token)))
+		require.NoError(t, errorOf(a.Access.Authenticate(w.ctx(), issued.Token)))
+	})
+}

@@ -82,3 +82,15 @@ func TestRestoredLoginsAreRefusedUntilTheyAreSetAgain(t *testing.T) {
 	require.NoError(t, errorOf(n.SetLogins(ctx, admin, restored)))
 	require.NoError(t, errorOf(n.Authenticate(ctx, token)))
 }
+
+func TestADoubtThatEndsWhileALoginIsJudgedGivesNo401(t *testing.T) {
+	n, _, issuer, token := twoNodesAndALogin(t)
+	ctx := attempts.AsDuty(t.Context())
+	require.NoError(t, errorOf(n.Access.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact"})))
+	n.IndexLog.Cut(true)
+	n.SetClock(24 * time.Hour)
+	n.AtNextClockReading(func() { n.IndexLog.Cut(false) })
+	if _, err := n.Access.Authenticate(ctx, token); err != nil { // It passes if a task of the node's read the clock first.
+		require.ErrorContains(t, err, "time is in doubt")
+	}
+}

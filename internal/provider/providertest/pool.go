@@ -67,10 +67,11 @@ type Node struct {
 	// IndexLog and BookLog inject faults.
 	IndexLog, BookLog *Log
 
-	config  provider.Config
-	offset  atomic.Int64
-	mu      sync.Mutex
-	receive func(from, provider string, message []byte)
+	config    provider.Config
+	offset    atomic.Int64
+	atReading atomic.Pointer[func()]
+	mu        sync.Mutex
+	receive   func(from, provider string, message []byte)
 }
 
 // Key returns the private key of a provider or a node.
@@ -152,7 +153,7 @@ func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, priv
 	n.config = provider.Config{
 		ID: id, Node: name, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
 		Index: x, Log: n.IndexLog, Book: n.Book, Steps: n.Steps, Network: network{pool, n}, Logger: slog.New(slog.DiscardHandler),
-		Now: func() time.Time { return time.Now().Add(time.Duration(n.offset.Load())) },
+		Now: n.readClock,
 	}
 	return n
 }
@@ -186,6 +187,16 @@ func (n *Node) Reconfigure(t testing.TB, edit func(*provider.Config)) {
 	n.Kill()
 	edit(&n.config)
 	n.Restart(t)
+}
+
+// AtNextClockReading calls act once, when the node next reads its clock.
+func (n *Node) AtNextClockReading(act func()) { n.atReading.Store(&act) }
+
+func (n *Node) readClock() time.Time {
+	if act := n.atReading.Swap(nil); act != nil {
+		(*act)()
+	}
+	return time.Now().Add(time.Duration(n.offset.Load()))
 }
 
 // SetClock puts the node's clock this far ahead of the true time.
