@@ -15,7 +15,7 @@ import (
 
 func TestConsoleClearsTheWholeFlight(t *testing.T) {
 	atDesks(t, aDrawnRouteHoldsItsPads, aLineInAFileHoldsItsPads, noHeightClearsARivalOverThePad, aPlanWithNoClimbSaysSo,
-		aNewRouteAsksForItsMargins, heightsMayBeAboveTheEllipsoid, aDroneInTheAirIsAskedWhereItStarts)
+		aNewRouteAsksForItsMargins, heightsMayBeAboveTheEllipsoid, aDroneInTheAirIsAskedWhereItStarts, anAeroplaneIsAskedForTheGroundAtItsLanding)
 }
 
 func TestConsoleSaysWhatIsAtAPlace(t *testing.T) {
@@ -90,6 +90,22 @@ func aLineInAFileHoldsItsPads(d *desk) {
 		<coordinates>-97.2,38.72,460 -97.19,38.72,460</coordinates></LineString></Placemark></kml>`)
 	d.fileClear("kml")
 	d.requirePads("kml", 38.72)
+}
+
+func anAeroplaneIsAskedForTheGroundAtItsLanding(d *desk) {
+	d.run(drop, `{"fileType": "Plan", "mission": {"firmwareType": 3, "vehicleType": 1, "cruiseSpeed": 20, "plannedHomePosition": [38.62, -97.2, 400], "items": [
+		{"frame": 3, "command": 22, "params": [0, 0, 0, 0, 38.62, -97.2, 40]},
+		{"frame": 3, "command": 16, "params": [0, 0, 0, 0, 38.62, -97.18, 40]},
+		{"frame": 3, "command": 21, "params": [0, 0, 0, 0, 38.62002, -97.2, 0]}]}}`, "glider")
+	d.sees("#verdict .needs", "Speed")
+	for name, value := range map[string]string{
+		"flight": "glider", "depart": departure.Format(inputLayout), "speed_m_s": "20", "climb_m_s": "5", "descent_m_s": "5", "loiter_radius_m": "60", "ground_elevation_m": "300, 420",
+	} {
+		d.set(name, value)
+	}
+	d.sees("#verdict .needs", "Ground at the landing")
+	d.set("landing_elevation_m", "399, 401")
+	d.sees("#verdict", "Clear")
 }
 
 func noHeightClearsARivalOverThePad(d *desk) {

@@ -115,12 +115,13 @@ export function forget(unwanted: (name: string) => boolean): void {
 
 function valueOf(input: HTMLInputElement): unknown {
   if (input.type === "number") return input.valueAsNumber;
-  if (input.name !== "home" && input.name !== "ground_elevation_m") return input.value;
+  const isRange = input.name === "ground_elevation_m" || input.name === "landing_elevation_m";
+  if (input.name !== "home" && !isRange) return input.value;
   const text = input.value.trim();
   // To some, "1,200" is one number, and "38,5" to others.
   if (/^-?\d+,\d+$/.test(text)) throw new Refusal(400, "could be one number or two. Write each with no comma in it, and put a space between two", input.name);
   const numbers = text.split(/\s*,\s*|\s+/).map((part) => Number(part || NaN));
-  if (input.name === "ground_elevation_m" && numbers.length === 1) numbers.push(numbers[0]!); // Level ground.
+  if (isRange && numbers.length === 1) numbers.push(numbers[0]!); // Level ground.
   if (!numbers.every(Number.isFinite) || numbers.length !== 2) throw new Refusal(400, `must be two numbers: ${input.placeholder}`, input.name);
   return input.name === "home" ? numbers.reverse() : numbers;
 }
