@@ -150,9 +150,9 @@ type edit struct {
 	s       *state
 	account *account
 	// strangers is Switch.Strangers, and named has the ids that have been planned for.
-	strangers, named map[ID]bool
-	puts             []zonePut
-	lifts            []row
+	strangers, named   map[ID]bool
+	adds, replacements []zonePut
+	lifts              []row
 	// grown is what the writes add to the provider's stored bytes.
 	grown int64
 }
@@ -201,7 +201,12 @@ func (e *edit) planZone(id ID, zone *Entry) *Verdict {
 	if zone != nil {
 		if _, end := zone.Plan.Span(); end > e.s.clock.now { // Otherwise its times have run out while it was staged.
 			next := e.restriction(zone, old.entry)
-			e.puts, e.grown = append(e.puts, zonePut{old, next}), e.grown+next.storedBytes()
+			e.grown += next.storedBytes()
+			if old.entry == nil {
+				e.adds = append(e.adds, zonePut{old, next})
+			} else {
+				e.replacements = append(e.replacements, zonePut{old, next})
+			}
 			return nil
 		}
 	}
@@ -231,15 +236,15 @@ func (e *edit) restriction(zone, old *Entry) *Entry {
 	return next
 }
 
-// apply makes the writes. Lifts come last, so that a stream too shows a zone's sky taken before it shows it given up.
+// apply makes the writes. New zones come first and lifts last, so that a stream too shows a zone's sky taken before it shows it given up.
 func (e *edit) apply() *Verdict {
-	s, v := e.s, &Verdict{Outcome: Done, Switched: make([]ZoneChange, 0, len(e.puts)+len(e.lifts))}
+	s, v := e.s, &Verdict{Outcome: Done, Switched: make([]ZoneChange, 0, len(e.adds)+len(e.replacements)+len(e.lifts))}
 	defer s.holdReads()()
 	note := func(was, is *Entry, named *Entry) {
 		v.Switched = append(v.Switched, ZoneChange{named.ID, named.Notice.zone(), was != nil, is != nil})
 		s.fence.pass(scoped(e.account.id, named.ID), s.seq, s.seq, s.runTime()) // A late try about the zone must not land now.
 	}
-	for _, put := range e.puts {
+	for _, put := range slices.Concat(e.adds, e.replacements) {
 		s.write(put.old, put.next, newShape(put.next.Plan))
 		note(put.old.entry, put.next, put.next)
 	}

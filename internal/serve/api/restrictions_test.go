@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -76,6 +77,8 @@ type gapFinder struct {
 	covering map[geo.LngLat]int
 	opened   []geo.LngLat
 	index    *index.Index
+	// blinked has each pad that any event opened, even if the next closed it again.
+	blinked []geo.LngLat
 	// openedAt is the Seq of the command that last opened each pad.
 	openedAt map[geo.LngLat]uint64
 }
@@ -95,8 +98,33 @@ func (g *gapFinder) Changed(c index.Change) {
 		at := c.Old.Plan.Volume(0).Center
 		if g.covering[at]--; g.covering[at] == 0 {
 			g.opened, g.openedAt[at] = append(g.opened, at), seq
+			g.blinked = append(g.blinked, at)
 		}
 	}
+}
+
+// blinksBetween returns the pads that a stream shows as open, at any event of a change from one edition to the next.
+func blinksBetween(t *testing.T, editions ...[]byte) []geo.LngLat {
+	n := serveOne(t)
+	gaps := &gapFinder{covering: map[geo.LngLat]int{}, index: n.Index, openedAt: map[geo.LngLat]uint64{}}
+	n.Index.Observe(gaps)
+	for _, edition := range editions {
+		require.NoError(t, errOf(n.owner.ImportGeozones(t.Context(), "land", edition, client.ImportOptions{})))
+	}
+	gaps.mu.Lock()
+	defer gaps.mu.Unlock()
+	return gaps.blinked
+}
+
+func TestNoEventOpensSkyThatANewZoneTakesOrALiftedZoneGives(t *testing.T) {
+	require.Empty(t, blinksBetween(t, zonesOver(0), zonesOver(1, 0)), "a zone moves, and a new one takes its place")
+	require.Empty(t, blinksBetween(t, zonesOver(0), zonesOver(-1, 0)), "a zone gets a new name")
+	require.Len(t, blinksBetween(t, zonesOver(0, 1), zonesOver(-1, 0)), 1, "a zone leaves its place for a lifted one's")
+}
+
+func TestKnownIssueAStreamShowsAGapAsSkyPassesBetweenTwoChangedZones(t *testing.T) {
+	blinked := blinksBetween(t, zonesOver(0, 1), zonesOver(1, 0))
+	known.Issue(t, len(blinked) == 0, "between two events, no zone covered %v", blinked)
 }
 
 func TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap(t *testing.T) {
