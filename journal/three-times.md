@@ -115,6 +115,6 @@ The schedules' promise that jumps never put the present ahead is now about clock
 
 ## Tests that changed
 
-Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The test of an incident waits for readings before it skips time. Fault runs no longer ask history about the `at` of a step that has `at_latest`, since that is only a lower bound. The amendment that let a disputed leap be taken has no use, and its test is gone.
+Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The one with two wrong clocks still demands it of the present, once the readings have settled and unless most running clocks are fast. The test of an incident waits for readings before it skips time. For a step that has `at_latest`, fault runs ask history just before its `at` and at its `at_latest`, since either version may be right in between. The amendment that let a disputed leap be taken has no use, and its test is gone.
 
 The script with the slow replay fills its log with position reports. It passed while every report was a write. Most now write nothing, and it ran for ten minutes without a verdict, so it needs other traffic.

@@ -139,16 +139,16 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 		if step.At.After(present.at) {
 			last := present
 			last.at = step.At.Add(-time.Microsecond)
-			moments, present.at = append(moments, present, last), step.At
+			moments = append(moments, present, last)
 		}
+		present.at = slices.MaxFunc([]time.Time{present.at, step.At, step.AtLatest}, time.Time.Compare) // By then it had surely been taken.
 		present.token, present.state, rest, gap = rest[i].Token, rest[i].State, rest[i+1:], false
 	}
 	if (len(rest) > 0) != gap {
 		return wrong
 	}
 	p.journal.locked(func() { p.journal.timelines++ })
-	undated := func(s client.Step) bool { return s.Event == "unrecorded" || !s.AtLatest.IsZero() } // Then At is only a lower bound.
-	if !slices.ContainsFunc(steps, undated) {
+	if !slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.moments = append(append(p.moments, moments...), present)

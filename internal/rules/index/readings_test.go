@@ -225,8 +225,9 @@ func TestCustodyThatPassedInALeapPassesAgainOnceThePresentIsBack(t *testing.T) {
 // Any providers stop, the pool stops with them, and readings wait through the stop. At most
 // two clocks are wrong at any moment, but which two keeps changing.
 func TestTwoWrongClocksNeverMovePoolTimeWhateverElseIsDown(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		r, s := rand.New(rand.NewPCG(seed, 11)), newSeats(t)
+		settles := seed >= 200 // The others leave readings waiting.
 		for range 12 {
 			order := slices.Clone(parties)
 			r.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
@@ -247,6 +248,11 @@ func TestTwoWrongClocksNeverMovePoolTimeWhateverElseIsDown(t *testing.T) {
 					s.must(Done, party, s.reading(party))
 					require.LessOrEqual(t, max(s.Now(), s.Earliest()), s.truth, "seed %d", seed)
 				}
+			}
+			fast := slices.DeleteFunc(slices.Clone(running), func(party string) bool { return s.offset[party] <= 0 })
+			if settles && 2*len(fast) <= len(running) { // Only a majority of the running clocks can keep the present ahead.
+				s.run(3 * second)
+				require.LessOrEqual(t, s.Present(), s.truth, "seed %d", seed)
 			}
 		}
 	}

@@ -119,7 +119,7 @@ func (g *traffic) housekeeping() Command {
 			c.Providers[0].Region, c.Providers[1].Region = c.Providers[1].Region, c.Providers[0].Region
 		})
 	}
-	now := g.Now() + r.Int64N(2*second)
+	now := g.Now() + r.Int64N(4*second)
 	return &Clock{Now: now, Elapsed: now} // Its stopwatch vouches for the step.
 }
 

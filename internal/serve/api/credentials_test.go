@@ -28,8 +28,12 @@ func TestAReadOnlyCredentialChangesNothingOfItsOperators(t *testing.T) {
 
 	reads := []string{"POST /v1/check", "POST /v1/route", "POST /v1/query", "POST /v1/history", "PUT /v1/subscriptions/{id}", "DELETE /v1/subscriptions/{id}"}
 	for pattern, route := range n.server.routes() {
-		if method, path, _ := strings.Cut(pattern, " "); method != http.MethodGet && route.Access != Public && !route.Restores {
+		if method, path, _ := strings.Cut(pattern, " "); method != http.MethodGet && route.Access != Public {
 			err := reader.Do(ctx, client.Request{Method: method, Path: strings.Replace(path, "{id}", flight.Reservation, 1)}, nil)
+			if route.Restores { // It takes the provider's key, and no credential at all.
+				failure(t, http.StatusUnauthorized, err)
+				continue
+			}
 			require.Equal(t, !slices.Contains(reads, pattern), client.StatusOf(err) == http.StatusForbidden, "%s: %v", pattern, err)
 		}
 	}
