@@ -27,16 +27,21 @@ type reference struct {
 // uss calls one provider's nodes through the standard's API, and repeats a call until it has a verdict.
 type uss struct{ *provider }
 
+// call is about intents, as the provider's usual manager.
 func (u uss) call(ctx context.Context, method, path string, body, out any) error {
+	return u.callAs(ctx, "uss-"+u.ID, token.StrategicCoordination, client.Request{Method: method, Path: intentsPath + path, Body: body}, out)
+}
+
+func (u uss) callAs(ctx context.Context, subject, scope string, request client.Request, out any) error {
 	node, err := url.Parse(u.Nodes[0].URL)
 	if err != nil {
 		return err
 	}
-	bearer, err := u.signer.Mint("uss-"+u.ID, node.Hostname(), token.StrategicCoordination, time.Now().Add(token.MaxLife/2))
+	bearer, err := u.signer.Mint(subject, node.Hostname(), scope, time.Now().Add(token.MaxLife/2))
 	if err != nil {
 		return err
 	}
-	return u.unrecorded.WithToken(bearer).Do(ctx, client.Request{Method: method, Path: intentsPath + path, Body: body}, out)
+	return u.unrecorded.WithToken(bearer).Do(ctx, request, out)
 }
 
 func (u uss) put(ctx context.Context, path string, v client.Volume, key ...string) error {
