@@ -21,7 +21,7 @@ Each of these came from the standard's definition, from the changes to InterUSS'
 | Show the client's id as the manager | Wrong where the server names an account, as Keycloak does |
 | **Show the subject of the node's own token** | Chosen. The node asks for a token as it starts, and shows the client's id until it has one |
 
-A rival's node cannot know that subject, so a USS that reads there and is notified at home still sees two names. That is a known issue, and the charter's entry would be its fix.
+A rival's node cannot know that subject, so a USS that read there and was notified at home still saw two names. So the first option was added for that case alone: rivals go by the charter's `senders`, and a provider's own nodes by their token. The field is left out when it is empty, so earlier charters keep their bytes. Until the amendment is signed the names still differ, which stays a known issue. A command by which a node publishes its subject would need no majority, but it needs replicated state and a rule for siblings that disagree, and was not built.
 
 ## Keys and tokens
 

@@ -130,6 +130,9 @@ type Standard struct {
 	// NotificationHosts lists, by provider id, the hosts that may be sent
 	// notifications for that provider's subscriptions, and asked for its intents' priorities.
 	NotificationHosts map[string][]string `json:"notification_hosts,omitempty"`
+	// Senders gives, by provider id, the subject of the tokens with which that provider's nodes notify,
+	// if they have client credentials. Rivals' nodes show it to that provider's USSs as the manager of native references.
+	Senders map[string]string `json:"senders,omitempty"`
 	// PlainOverlap lets references that declare no priority overlap any reservation.
 	//
 	// It gains the plain standard's behaviour: v0.4.0 passed 173 of InterUSS's 173 prober tests

@@ -13,6 +13,7 @@ func (c *Charter) Remove(id string) {
 	c.Authorities = slices.DeleteFunc(c.Authorities, func(a Authority) bool { return a.Provider == id })
 	c.Standard.Issuers = slices.DeleteFunc(c.Standard.Issuers, func(i Issuer) bool { return i.Provider == id })
 	delete(c.Standard.NotificationHosts, id)
+	delete(c.Standard.Senders, id)
 }
 
 // Succeeded returns the charter of a successor. Its providers are those that have signed

@@ -157,6 +157,11 @@ func (c *Charter) checkGuests() error {
 			return errors.New("standard.notification_hosts: lists a provider that is not a member")
 		}
 	}
+	for id, subject := range c.Standard.Senders {
+		if c.Provider(id) == nil || subject == "" || len(subject) > maxText {
+			return fmt.Errorf("standard.senders: each needs a provider that is a member, and a subject of 1 to %d bytes", maxText)
+		}
+	}
 	return nil
 }
 

@@ -166,6 +166,9 @@ func (c *Terms) fields(k *codec) {
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
 func (c *Amend) fields(k *codec) {
 	document(k, &c.Amendment, maxChangeBytes)
+	if k.before4 && namesSenders(c.Amendment) {
+		k.fail(errEncoding)
+	}
 	k.trailing(&c.JudgedOn)
 }
 

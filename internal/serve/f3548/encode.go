@@ -56,10 +56,13 @@ type view struct {
 
 func (s *Server) view(caller *token.Caller) *view {
 	v := &view{registry: s.Registry, caller: caller}
-	if caller == nil || caller.Provider == s.Provider { // A rival's USS is notified by its own provider's node.
+	pact := s.Registry.Index().Charter()
+	if caller == nil || caller.Provider == s.Provider {
 		v.nativeManager = s.usses.subject()
+	} else { // A rival's USS is notified by its own provider's node.
+		v.nativeManager = pact.Standard.Senders[caller.Provider]
 	}
-	if n, _ := s.Registry.Index().Charter().Node(s.Node); n != nil {
+	if n, _ := pact.Node(s.Node); n != nil {
 		v.nodeURL = n.URL
 	}
 	return v

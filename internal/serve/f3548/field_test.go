@@ -94,7 +94,7 @@ func TestAnOutlineThatIsTooLargeGets413(t *testing.T) {
 }
 
 // withClientCredentials gives alpha's node a token server, whose tokens name an account and not the client.
-func withClientCredentials(t *testing.T) *rig {
+func withClientCredentials(t *testing.T, edits ...func(*charter.Charter)) *rig {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		text, err := issuerKeys()["alpha"].Mint("account-7", "127.0.0.1", token.StrategicCoordination, time.Now().Add(time.Hour))
 		assert.NoError(t, err)
@@ -105,6 +105,10 @@ func withClientCredentials(t *testing.T) *rig {
 	source := &token.Server{URL: server.URL, ClientID: "node"}
 	r := newRigWith(t, map[string]token.Source{"alpha": source}, func(c *charter.Charter) {
 		c.Standard.NotificationHosts = map[string][]string{"alpha": {"127.0.0.1"}}
+		c.Standard.Senders = map[string]string{"alpha": "account-7"}
+		for _, edit := range edits {
+			edit(c)
+		}
 	})
 	require.Eventually(t, func() bool { _, learned := source.Subject(); return learned }, time.Minute, time.Millisecond)
 	return r
@@ -137,8 +141,18 @@ func TestNativeNewsComesFromTheManagerOnRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARivalsNodeNamesAnotherManagerThanTheOneWhoNotifies(t *testing.T) {
+func TestARivalsNodeNamesTheSenderThatTheCharterLists(t *testing.T) {
 	r := withClientCredentials(t)
+	r.reserve(spot{}, 0)
+	managerAtBravo := func(home string) string {
+		return r.client(home, "uss", allScopes).at("bravo").search(intents, spot{}).Get("0.manager").String()
+	}
+	require.Equal(t, "account-7", managerAtBravo("alpha"))
+	require.Equal(t, "airpact:bravo", managerAtBravo("bravo"))
+}
+
+func TestKnownIssueARivalsNodeCannotNameASenderThatTheCharterLacks(t *testing.T) {
+	r := withClientCredentials(t, func(c *charter.Charter) { c.Standard.Senders = nil })
 	r.reserve(spot{}, 0)
 	manager := r.client("alpha", "uss", allScopes).at("bravo").search(intents, spot{}).Get("0.manager").String()
 	known.Issue(t, manager == "account-7", "a rival's node shows the manager %q, and the news comes from account-7", manager)

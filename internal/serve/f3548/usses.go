@@ -89,7 +89,11 @@ func (u *usses) subject() (name string) {
 // learnSubject asks for a token before any call needs one, since references show its subject from the start.
 func (u *usses) learnSubject(ctx context.Context) {
 	for ; u.Tokens != nil && ctx.Err() == nil; attempts.Pause(ctx, time.Second) {
-		if _, known := u.Tokens.Subject(); known {
+		if name, known := u.Tokens.Subject(); known {
+			if listed := u.Registry.Index().Charter().Standard.Senders[u.Provider]; listed != name {
+				u.Logger.Warn("amend the charter's standard.senders, or USSs that read at rivals' nodes may refuse this node's notifications",
+					"provider", u.Provider, "subject", name, "listed", listed)
+			}
 			return
 		}
 		for _, host := range u.Registry.Index().Charter().Standard.NotificationHosts[u.Provider] {
