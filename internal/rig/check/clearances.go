@@ -9,6 +9,7 @@ func (w *worker) judgeFlight(f *flight) {
 	if !f.orphan && !slices.ContainsFunc(f.calls, func(c *call) bool { return !c.foreign }) {
 		return
 	}
+	w.again = len(f.reports) > 0 && f.reports[0].Again
 	for _, s := range f.states {
 		if s.version() && s.plan != nil {
 			w.judgeClearance(s)

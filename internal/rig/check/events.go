@@ -33,19 +33,28 @@ func (j *judge) judgeStreams() {
 	j.startAtQueries(readers)
 	each(j, readers, func(w *worker, r *reader) {
 		own := subscriptions[subscriber{r.Provider, r.Operator}]
-		start, events := r.start, r.events
-		for len(events) > 0 {
-			n := slices.IndexFunc(events, func(e event) bool { return e.Kind == eventResync })
-			if n < 0 {
-				n = len(events)
-			}
-			w.judgeEvents(r, own, start, events[:n])
-			if n < len(events) {
-				start, n = events[n].At, n+1
-			}
-			events = events[n:]
-		}
+		r.eachRun(func(start int64, changes []event) { w.judgeEvents(r, own, start, changes) })
 	})
+}
+
+// eachRun visits the changes between one resync and the next, with the time after which they were due.
+func (r *reader) eachRun(visit func(start int64, changes []event)) {
+	start, events := r.start, r.events
+	for len(events) > 0 {
+		n := slices.IndexFunc(events, func(e event) bool { return e.Kind == eventResync })
+		if n < 0 {
+			n = len(events)
+		}
+		visit(start, slices.DeleteFunc(slices.Clone(events[:n]), func(e event) bool { return e.Kind == eventCursor }))
+		if n < len(events) {
+			start, n = events[n].At, n+1
+		}
+		events = events[n:]
+	}
+}
+
+func (r *reader) describe() string {
+	return fmt.Sprintf("the stream of %s from %s at %s", r.Operator, clock(r.start), r.Node)
 }
 
 // joinStreams appends each connection to the one whose last cursor it resumed from.
@@ -107,15 +116,8 @@ func (j *judge) startAtQueries(readers []*reader) {
 }
 
 func (j *judge) gatherSubscriptions() map[subscriber]map[string]*subscription {
-	watches := slices.Clone(j.Watches)
-	for _, other := range j.options.Others {
-		for _, w := range other.data.Watches {
-			// Another machine's subscription may be named in an event, but is not waited for.
-			watches = append(watches, &watch{Caller: w.Caller, ID: w.ID, Area: w.Area, Sent: w.Sent - j.options.ClockSkew.Microseconds()})
-		}
-	}
 	all := map[subscriber]map[string]*subscription{}
-	for _, w := range watches {
+	for _, w := range j.Watches {
 		who := subscriber{w.Provider, w.Operator}
 		if all[who] == nil {
 			all[who] = map[string]*subscription{}
@@ -145,10 +147,7 @@ type delivery struct {
 
 // judgeEvents checks a run of events with no resync in it.
 func (w *worker) judgeEvents(r *reader, own map[string]*subscription, start int64, events []event) {
-	what := lazy(func() string {
-		return fmt.Sprintf("the stream of %s from %s at %s", r.Operator, clock(r.start), r.Node)
-	})
-	events = slices.DeleteFunc(slices.Clone(events), func(e event) bool { return e.Kind == eventCursor })
+	what := lazy(r.describe)
 	w.tally(func(r *Report) { r.Events += len(events) })
 	reached := w.judgeSequence(events, what)
 	byID := map[string][]delivery{}
@@ -172,7 +171,7 @@ func (w *worker) judgeEvents(r *reader, own map[string]*subscription, start int6
 	// One stream may carry all of a provider's subscriptions, so they share the cores too.
 	each(w.judge, slices.Collect(slices.Chunk(ids, subscriptionsPerTask)), func(w *worker, ids []string) {
 		for _, id := range ids {
-			if s := own[id]; s != nil && len(s.areas) == 1 {
+			if s := own[id]; s != nil && w.follows(s) {
 				what := lazy(func() string { return fmt.Sprintf("for subscription %q, %v", id, what) })
 				w.probe.aim(s.areas[0])
 				w.judgeDeliveries(byID[id], what)
@@ -183,6 +182,11 @@ func (w *worker) judgeEvents(r *reader, own map[string]*subscription, start int6
 }
 
 const subscriptionsPerTask = 100
+
+// follows says whether a subscription's events are judged by its area.
+func (j *judge) follows(s *subscription) bool {
+	return len(s.areas) == 1 && (j.Ground == nil || j.Ground.holds(s.areas[0].volume))
+}
 
 // judgeSequence checks order and uniqueness, and returns a time before which
 // every change precedes the last event.

@@ -48,11 +48,6 @@ const markerPrefix = "Zq~"
 
 // Options say what Judge may assume.
 type Options struct {
-	// Others holds what the other load machines of the run wrote. Their
-	// queries are theirs to judge.
-	Others []*History
-	// ClockSkew is the most by which the load machines' clocks differ.
-	ClockSkew time.Duration
 	// Shared says that clients outside the histories also use the pool, so a
 	// reservation that nobody here filed is not a phantom.
 	Shared bool

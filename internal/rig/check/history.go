@@ -17,8 +17,12 @@ const historyFormat = 3
 
 // records is a history's content. Its types export their fields for encoding/gob.
 type records struct {
-	Format  int
-	Calls   []*call
+	Format int
+	Calls  []*call
+	// Evidence is calls that another share judges, and Ground, unless it is nil, is this share.
+	Evidence []*call
+	Ground   *ground
+
 	Watches []*watch
 	Reports []*report
 	// RefusedPasses are the reports with a pass that got 401.
@@ -75,7 +79,7 @@ type call struct {
 	Obstacles  *obstacles // for a 409 or a dry run
 
 	undoable bool // it was made beside a liar, and not certified
-	foreign  bool // from another load machine, which judges it
+	foreign  bool // it is evidence
 }
 
 func (c *call) span() span    { return span{c.Sent, c.Done} }
@@ -267,13 +271,13 @@ func (h *History) Faults() Faults { return h.data.Faults }
 // Save writes the whole history.
 func (h *History) Save(w io.Writer) error { return gob.NewEncoder(w).Encode(&h.data) }
 
-// SaveWrites writes the part of the history that other load machines need.
+// SaveWrites writes the part of the history that Recall needs.
 func (h *History) SaveWrites(w io.Writer) error {
-	writes := History{records{Format: historyFormat, Obstructed: h.data.Obstructed, Calls: h.data.Calls, Watches: h.data.Watches}}
+	writes := History{records{Format: historyFormat, Calls: h.data.Calls}}
 	return writes.Save(w)
 }
 
-// Load reads what Save wrote, or what SaveWrites wrote for Options.Others.
+// Load reads what Save or SaveWrites wrote.
 func Load(r io.Reader) (*History, error) {
 	h := &History{}
 	if err := gob.NewDecoder(r).Decode(&h.data); err != nil {

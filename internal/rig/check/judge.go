@@ -50,11 +50,20 @@ type sight struct {
 
 // Judge checks a history against every rule, on all cores.
 func Judge(h *History, options Options) *Report {
-	j := &judge{
-		records: h.data, options: options,
+	j := newJudge(&h.data, options)
+	j.judgeAll()
+	return &j.report
+}
+
+func newJudge(history *records, options Options) *judge {
+	return &judge{
+		records: *history, options: options,
 		byReservation: map[string]*flight{}, byToken: map[string]*state{},
 		shownAs: map[*state]*shown{}, sightedAs: map[*state][]*sighting{}, orphanPuts: map[*flight][]*call{},
 	}
+}
+
+func (j *judge) judgeAll() {
 	for _, v := range j.Noticed {
 		j.broke(v.Rule, "%s", v.Message)
 	}
@@ -65,7 +74,7 @@ func Judge(h *History, options Options) *Report {
 	each(j, j.flights, (*worker).judgeFlight)
 	each(j, j.Calls, func(w *worker, c *call) {
 		// A flight closes for good, so its provider's book can prove a 410 alone.
-		if !c.unknown() && c.Status != http.StatusGone && within(options.Isolated, c.Node, c.span()) {
+		if !c.unknown() && c.Status != http.StatusGone && within(j.options.Isolated, c.Node, c.span()) {
 			w.broke(NoGuessing, "a node with no majority answered %v, for %q", c, c.ID)
 		}
 		if c.Verb == verbCheck && c.Obstacles != nil {
@@ -80,7 +89,6 @@ func Judge(h *History, options Options) *Report {
 	})
 	j.judgeStreams()
 	j.countCalls()
-	return &j.report
 }
 
 func (j *judge) build() {
@@ -182,11 +190,18 @@ func (j *judge) broke(rule Rule, format string, args ...any) {
 type worker struct {
 	*judge
 	probe probe
+	again bool // another share counts the flight that is being judged
 
 	// A mark equals turn if the answer being judged showed that volume or flight.
 	turn                     uint32
 	volumeMarks, flightMarks []uint32
 	shownStates              []*state // by flight
+}
+
+func (w *worker) tally(change func(*Report)) {
+	if !w.again {
+		w.judge.tally(change)
+	}
 }
 
 // each visits a list on all cores.

@@ -395,18 +395,3 @@ func TestPlantedFaults(t *testing.T) {
 		})
 	}
 }
-
-func TestPartsJudgeTheirQueriesByAllWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		writer, reader := newScript(false), newScript(false)
-		writer.file(a)
-		reader.query()
-		time.Sleep(time.Second)
-		reader.query(a)
-		others := []*History{reload(t, func(b *bytes.Buffer) error { return writer.History().SaveWrites(b) })}
-
-		require.Contains(t, Judge(reader.History(), Options{}).Broken, Phantom)
-		require.Contains(t, Judge(reader.History(), Options{Others: others}).Broken, Visible)
-		require.True(t, Judge(reader.History(), Options{Others: others, ClockSkew: 5 * time.Millisecond}).OK())
-	})
-}

@@ -36,6 +36,8 @@ type report struct {
 	Answered, Conforming bool
 	// Nominal says that the answer called the flight activated.
 	Nominal bool
+	// Again says that another share has it too, and counts it.
+	Again bool
 }
 
 func parseReport(c *call, request []byte, answer gjson.Result) *report {

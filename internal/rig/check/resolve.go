@@ -42,17 +42,12 @@ func (s *solids) locate(pieces []piece, delay int64) ([]int32, bool) {
 	return found, true
 }
 
-// gatherFlights groups all parts' calls by flight.
+// gatherFlights groups calls by flight.
 func (j *judge) gatherFlights() {
 	calls := slices.Clone(j.Calls)
-	skew := j.options.ClockSkew.Microseconds()
-	for _, other := range j.options.Others {
-		j.Obstructed = j.Obstructed || other.data.Obstructed
-		for _, c := range other.data.Calls {
-			widened := *c
-			widened.Sent, widened.Done, widened.foreign = c.Sent-skew, c.Done+skew, true
-			calls = append(calls, &widened)
-		}
+	for _, c := range j.Evidence {
+		c.foreign = true
+		calls = append(calls, c)
 	}
 	slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(a.Sent, b.Sent) })
 	named := map[[3]string]*flight{}

@@ -161,7 +161,8 @@ func TestBenchSplitsOverPartsAndLeavesThePoolEmpty(t *testing.T) {
 	}
 	require.NoError(t, parts.Wait())
 	require.Positive(t, results[1].Check.Queries)
-	require.Greater(t, results[0].Check.Queries, 2*results[1].Check.Queries, "part 1 has three providers, and reports both parts")
+	require.Greater(t, results[0].count("query"), 2*results[1].count("query"), "part 1 has three providers, and reports both parts")
+	require.Greater(t, results[0].Check.Queries, 2*(results[0].count("query")+results[0].count("hub query")), "the warm-up's are judged too")
 
 	_, err = bench(t, "peak", "--pool", file, "--keep")
 	require.NoError(t, err, "the first run left something behind")

@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
@@ -40,7 +37,7 @@ func (c Config) Validate() error {
 }
 
 // Bench runs a scenario and judges every answer. The first part's result
-// covers the whole run, and another's only its own share.
+// covers the whole run, and another's only what it sent and what it judged.
 func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if troubles[config.Scenario] != nil && target.Local == nil {
 		return nil, fmt.Errorf("%s disturbs nodes, so it needs a pool of its own", config.Scenario)
@@ -212,30 +209,6 @@ func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {
 	} else if err := l.tidy(ctx); err != nil {
 		l.config.sayf("some of the run's flights stay in the pool, so use a fresh one for the next run: %v", err)
 	}
-}
-
-// judge checks this part's answers against the writes of all parts.
-func judge(ctx context.Context, config Config, parts *meeting, history *check.History) (*check.Report, error) {
-	began := time.Now()
-	options := check.Options{ClockSkew: parts.skew}
-	if config.Parts > 1 {
-		var writes bytes.Buffer
-		if err := history.SaveWrites(&writes); err != nil {
-			return nil, err
-		}
-		config.sayf("sharing %d MB of writes; the parts' clocks agree to %v", writes.Len()/1e6, parts.skew)
-		err := parts.swap(ctx, writes.Bytes(), func(saved io.Reader) error {
-			other, err := check.Load(saved)
-			options.Others = append(options.Others, other)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	report := check.Judge(history, options)
-	config.sayf("checked every answer in %.1f s", time.Since(began).Seconds())
-	return report, nil
 }
 
 // Err says what the pool did wrong, if anything. A void run is no fault of the pool's.

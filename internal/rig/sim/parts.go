@@ -24,6 +24,7 @@ const partsFormat = 4
 // Only simulated traffic passes through it, never a credential.
 type meeting struct {
 	part   int
+	parts  int
 	host   string      // this part's own, as the others reach it
 	port   int         // the first part's
 	table  *table      // at the first part
@@ -103,10 +104,10 @@ func (t *table) Get(s Share, data *[]byte) error {
 
 func meet(ctx context.Context, config Config, address string) (*meeting, error) {
 	if config.Part > 0 {
-		return join(ctx, config.Part, address)
+		return join(ctx, config, address)
 	}
 	broken, breakUp := context.WithCancel(ctx)
-	m := &meeting{table: &table{parts: config.Parts, broken: broken, rounds: map[string]*round{}}, leave: breakUp}
+	m := &meeting{parts: config.Parts, table: &table{parts: config.Parts, broken: broken, rounds: map[string]*round{}}, leave: breakUp}
 	if config.Parts == 1 {
 		return m, nil
 	}
@@ -149,12 +150,12 @@ func (g guest) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func join(ctx context.Context, part int, address string) (*meeting, error) {
+func join(ctx context.Context, config Config, address string) (*meeting, error) {
 	for began := time.Now(); ; {
 		conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, "tcp", address)
 		if err == nil {
 			remote := rpc.NewClient(conn)
-			m := &meeting{part: part, remote: remote, leave: func() { _ = remote.Close() }}
+			m := &meeting{part: config.Part, parts: config.Parts, remote: remote, leave: func() { _ = remote.Close() }}
 			m.locate(conn.LocalAddr(), conn.RemoteAddr())
 			return m, nil
 		}
@@ -255,7 +256,7 @@ type partResult struct {
 
 // gather adds the other parts' results to the first part's.
 func (m *meeting) gather(ctx context.Context, own *partResult) error {
-	if m.table != nil && m.table.parts == 1 {
+	if m.parts == 1 {
 		return nil
 	}
 	all, err := exchange(ctx, m, "results", *own, m.part == 0)
@@ -264,17 +265,7 @@ func (m *meeting) gather(ctx context.Context, own *partResult) error {
 	}
 	for _, other := range all[1:] {
 		own.Measurement.merge(other.Measurement)
-		r, o := own.Report, other.Report
-		r.Writes, r.Unknown, r.Refusals = r.Writes+o.Writes, r.Unknown+o.Unknown, r.Refusals+o.Refusals
-		r.Reads, r.Queries, r.Events = r.Reads+o.Reads, r.Queries+o.Queries, r.Events+o.Events
-		r.Majority, r.Reports, r.Positions = r.Majority+o.Majority, r.Reports+o.Reports, r.Positions+o.Positions
-		r.Violations = append(r.Violations, o.Violations...)
-		for rule, times := range o.Broken {
-			if r.Broken == nil {
-				r.Broken = map[check.Rule]int{}
-			}
-			r.Broken[rule] += times
-		}
+		own.Report.Add(other.Report)
 	}
 	return nil
 }

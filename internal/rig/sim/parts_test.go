@@ -116,14 +116,18 @@ func TestTheWorstClassDecidesAndLostProvidersAreApart(t *testing.T) {
 	require.ErrorContains(t, r.Err(), "1 requests failed")
 }
 
-func TestEachPartGetsEveryOthersData(t *testing.T) {
-	var got [3][]string
+func TestEachPartGetsWhatEveryPartHasForIt(t *testing.T) {
+	var got [3][3]string
 	require.NoError(t, runParts(t, func(config Config, m *meeting) error {
-		return m.swap(t.Context(), fmt.Append(nil, config.Part), func(r io.Reader) error {
+		give := func(to int, w io.Writer) error {
+			_, err := fmt.Fprint(w, config.Part, " to ", to)
+			return err
+		}
+		return m.swap(t.Context(), "texts", give, func(from int, r io.Reader) error {
 			data, err := io.ReadAll(r)
-			got[config.Part] = append(got[config.Part], string(data))
+			got[config.Part][from] = string(data)
 			return err
 		})
 	}))
-	require.Equal(t, [3][]string{{"1", "2"}, {"2", "0"}, {"0", "1"}}, got)
+	require.Equal(t, [3][3]string{{"0 to 0", "1 to 0", "2 to 0"}, {"0 to 1", "1 to 1", "2 to 1"}, {"0 to 2", "1 to 2", "2 to 2"}}, got)
 }
