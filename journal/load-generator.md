@@ -1,5 +1,7 @@
 # The load generator
 
+[A generator that is not the limit](generator-cost.md) replaces how requests are sent and drawn, and [judging by place](judging-by-place.md) how several machines share their writes.
+
 All figures are from one 32-core machine that other work was loading heavily (load average 25 to 120), unless marked idle. They show what the generator does. They are not the pool's figures.
 
 ## One plan in twenty conflicts, at any scale
