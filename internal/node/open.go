@@ -149,6 +149,6 @@ func (n *node) openProvider() (err error) {
 func (n *node) renewZones() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var renewing sync.WaitGroup
-	renewing.Go(func() { restrictions.New(provider.WriterOf(n.provider)).RenewZones(ctx, n.log) })
+	renewing.Go(func() { restrictions.New(n.provider).RenewZones(ctx, n.log) })
 	return func() { cancel(); renewing.Wait() }
 }

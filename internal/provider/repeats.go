@@ -39,7 +39,7 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 	case *index.Stray: // An alarm frees no sky.
 	case *index.Switch: // The index refuses an edition that has been in force.
 	default:
-		_, err := WriterOf(p).Earlier(ctx)
+		_, err := p.Earlier(ctx)
 		return err
 	}
 	return nil

@@ -11,7 +11,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -23,12 +22,6 @@ type Writer struct{ p *Provider }
 
 // WriterOf returns a provider's.
 func WriterOf(p *Provider) Writer { return Writer{p} }
-
-// Proposer is Provider.Proposer.
-func (w Writer) Proposer() *attempts.Proposer { return w.p.proposer }
-
-// Fresh is Provider.Fresh.
-func (w Writer) Fresh(ctx context.Context) error { return w.p.Fresh(ctx) }
 
 // Fence is Provider.Fence.
 func (w Writer) Fence(ctx context.Context, id index.ID) error { return w.p.Fence(ctx, id) }
@@ -52,19 +45,6 @@ func (w Writer) Commit(ctx context.Context, class replica.Class, c *index.Commit
 // Remove lifts an authority's restriction, and returns its last version.
 func (w Writer) Remove(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
 	return w.p.removeRaw(ctx, id, token, authority)
-}
-
-// Earlier returns the verdict on an earlier try of a request's call, or nil. Its error says that this node cannot tell.
-func (w Writer) Earlier(ctx context.Context) (*index.Verdict, error) {
-	call, repeats := attempts.CallOf(ctx)
-	if repeats == 0 {
-		return nil, nil
-	}
-	earlier, sure := w.p.index.Recall(w.p.id, w.p.secret.CallName(call), repeats)
-	if !sure {
-		return nil, fail.ErrCallForgotten
-	}
-	return earlier, nil
 }
 
 // FirstArrival returns when the first try of a request's call arrived at any of the provider's nodes. If this
@@ -97,11 +77,6 @@ func (w Writer) FirstArrival(ctx context.Context, arrived index.Beginning) (inde
 // MayCertify refuses a write that demands a certification which the pool cannot now give, unless it repeats what id holds.
 func (w Writer) MayCertify(ctx context.Context, id index.ID, repeats func(*index.Entry) bool) error {
 	return w.p.mayCertify(ctx, id, repeats)
-}
-
-// RefuseSuspended refuses a caller that is suspended.
-func (w Writer) RefuseSuspended(ctx context.Context, c Caller) error {
-	return w.p.Usage.RefuseSuspended(ctx, c, index.ID{})
 }
 
 // Fingerprint is the keyed hash of a request for id.

@@ -177,7 +177,7 @@ func (n *Node) Restart(t testing.TB) {
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
 	n.Gate, n.Meter, n.Keeper = n.Access, n.Usage, n.Timelines
-	n.Desk = restrictions.New(provider.WriterOf(n.Provider))
+	n.Desk = restrictions.New(n.Provider)
 	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
 }
 

@@ -13,16 +13,15 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/logs"
+	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// Pool is what a Desk needs of its provider. provider.Writer says what each method does.
+// Pool is how a Desk writes in its provider's name. provider.Writer says what each method does.
 type Pool interface {
-	Proposer() *attempts.Proposer
-	Fresh(ctx context.Context) error
-
 	Commit(ctx context.Context, class replica.Class, c *index.Commit) (*index.Entry, bool, error)
 	Remove(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error)
 	Decide(ctx context.Context, class replica.Class, rare int64, build func(uint64, *index.Verdict) (index.Command, error),
@@ -30,10 +29,8 @@ type Pool interface {
 	Announce(command index.Command)
 	Fence(ctx context.Context, id index.ID) error
 	FirstArrival(ctx context.Context, arrived index.Beginning) (index.Beginning, error)
-	Earlier(ctx context.Context) (*index.Verdict, error)
 
 	MayCertify(ctx context.Context, id index.ID, repeats func(*index.Entry) bool) error
-	RefuseSuspended(ctx context.Context, c provider.Caller) error
 	Fingerprint(id index.ID, plan *geo.Plan, details []byte) index.Fingerprint
 	PrivateID(operator, name string) index.ID
 	Every(ctx context.Context, interval time.Duration, step func(context.Context) (more bool, err error))
@@ -42,12 +39,16 @@ type Pool interface {
 // Desk takes authorities' requests at one node. It is safe for concurrent use.
 type Desk struct {
 	pool     Pool
+	logs     *logs.Pair
+	usage    *usage.Meter
 	proposer *attempts.Proposer
 	index    *index.Index
 }
 
-// New returns a desk that writes through pool.
-func New(pool Pool) *Desk { return &Desk{pool, pool.Proposer(), pool.Proposer().Index} }
+// New returns a provider's desk.
+func New(p *provider.Provider) *Desk {
+	return &Desk{provider.WriterOf(p), p.Pair, p.Usage, p.Proposer(), p.Proposer().Index}
+}
 
 // authorityOf names the authority that a caller speaks for. The provider's own
 // credential speaks for the one that published id, or else the first that it vouches for.
@@ -58,7 +59,7 @@ func (d *Desk) authorityOf(ctx context.Context, c provider.Caller, id index.ID) 
 	if !c.Provider {
 		return "", failure(http.StatusForbidden, "forbidden", "only an authority that the charter names may publish or lift a restriction")
 	}
-	if err := d.pool.Fresh(ctx); err != nil {
+	if err := d.logs.Fresh(ctx); err != nil {
 		return "", err
 	}
 	if e := d.index.Get(id); e != nil && e.Authority != "" {

@@ -115,18 +115,18 @@ func (m *Import) Authority() string { return m.authority }
 func (m *Import) admit(ctx context.Context, c provider.Caller) error {
 	ctx, cancel := context.WithTimeout(ctx, stepWait)
 	defer cancel()
-	if err := m.pool.Fresh(ctx); err != nil {
+	if err := m.logs.Fresh(ctx); err != nil {
 		return err
 	}
 	if m.recall(ctx); m.earlier != nil {
 		return nil
 	}
-	return m.pool.RefuseSuspended(ctx, c)
+	return m.usage.RefuseSuspended(ctx, c, index.ID{})
 }
 
 func (m *Import) recall(ctx context.Context) {
 	if m.earlier == nil {
-		m.earlier, m.forgotten = m.pool.Earlier(ctx)
+		m.earlier, m.forgotten = m.logs.Earlier(ctx)
 	}
 }
 

@@ -31,7 +31,7 @@ func (d *Desk) zoneRenewer(logger *slog.Logger) func(context.Context) (more bool
 			day = now.Truncate(24 * time.Hour)
 			if day.Equal(done) {
 				return false, nil
-			} else if err := d.pool.Fresh(ctx); err != nil {
+			} else if err := d.logs.Fresh(ctx); err != nil {
 				return false, err
 			}
 			done, left = day, d.scheduledZones()

@@ -25,7 +25,7 @@ func (d *Desk) Restrict(ctx context.Context, c provider.Caller, id index.ID, tok
 		return nil, false, invalid("reason", "has %d bytes; the limit is %d", len(notice.Reason), index.MaxReasonBytes)
 	}
 	commit := d.restriction(authority, id, ifMatch(token), plan, notice)
-	if err := d.pool.RefuseSuspended(ctx, c); hasStatus(err, http.StatusForbidden) {
+	if err := d.usage.RefuseSuspended(ctx, c, index.ID{}); hasStatus(err, http.StatusForbidden) {
 		return d.answerSuspended(ctx, commit, err)
 	} else if err != nil {
 		return nil, false, err
@@ -33,7 +33,7 @@ func (d *Desk) Restrict(ctx context.Context, c provider.Caller, id index.ID, tok
 	e, created, err = d.pool.Commit(ctx, replica.Urgent, commit)
 	if hasStatus(err, http.StatusPreconditionRequired) {
 		e := d.index.Get(id)
-		if earlier, _ := d.pool.Earlier(ctx); earlier != nil { // A repeat is judged by what its first try found.
+		if earlier, _ := d.logs.Earlier(ctx); earlier != nil { // A repeat is judged by what its first try found.
 			e = earlier.Entry
 		}
 		if e != nil && d.publishes(e, commit) {
@@ -51,7 +51,7 @@ func (d *Desk) answerSuspended(ctx context.Context, c *index.Commit, refusal err
 			return e, false, nil
 		}
 	}
-	if earlier, _ := d.pool.Earlier(ctx); earlier != nil && earlier.Outcome.OK() && earlier.Entry.Authority == c.Authority {
+	if earlier, _ := d.logs.Earlier(ctx); earlier != nil && earlier.Outcome.OK() && earlier.Entry.Authority == c.Authority {
 		return earlier.Entry, earlier.Outcome == index.Created, nil
 	}
 	return nil, false, refusal
@@ -91,13 +91,13 @@ func noticeOf(e *index.Entry) (notice index.Notice) {
 func (d *Desk) Admit(ctx context.Context, c provider.Caller, id, reservation index.ID, token string, admitted bool) (*index.Entry, error) {
 	authority, err := d.authorityOf(ctx, c, id)
 	if err == nil && admitted {
-		err = d.pool.RefuseSuspended(ctx, c)
+		err = d.usage.RefuseSuspended(ctx, c, index.ID{})
 		if e := d.index.Get(id); hasStatus(err, http.StatusForbidden) && e != nil && e.Authority == authority && e.Admits(reservation) && mayAdmit(e, reservation, token, true) {
 			return e, nil // A repeat changes nothing.
 		}
 	}
 	if err == nil {
-		err = cmp.Or(provider.Explain(d.proposer.GuardRecord(ctx, 0, index.UndoesRefusal)), d.pool.Fresh(ctx))
+		err = cmp.Or(provider.Explain(d.proposer.GuardRecord(ctx, 0, index.UndoesRefusal)), d.logs.Fresh(ctx))
 	}
 	if err == nil {
 		err = d.pool.MayCertify(ctx, id, func(e *index.Entry) bool { return e.Admits(reservation) == admitted })

@@ -187,7 +187,7 @@ func New(config Config) *Server {
 		strangers: admission.New(1), handled: map[string]*Route{},
 	}
 	if config.Provider != nil { // A server may carry only the routes of other packages.
-		s.desk = restrictions.New(provider.WriterOf(config.Provider))
+		s.desk = restrictions.New(config.Provider)
 	}
 	s.scheduler.SpareDuring(config.Collecting)
 	s.stopping, s.stop = context.WithCancel(context.Background())
