@@ -186,13 +186,7 @@ func (m *Meter) withTally(use func(*tally)) {
 	defer u.mu.Unlock()
 	ids, all := u.stale.take()
 	if all {
-		ids = slices.AppendSeq(ids, maps.Keys(u.flights))
-		entries, _ := m.index.All()
-		for e := range entries {
-			if m.Counts(e) {
-				ids = append(ids, e.ID)
-			}
-		}
+		ids = append(slices.AppendSeq(ids, maps.Keys(u.flights)), m.counted()...)
 	}
 	for _, id := range ids {
 		flight := u.flights[id]
@@ -219,6 +213,17 @@ func (m *Meter) withTally(use func(*tally)) {
 		u.set(id, flight)
 	}
 	use(u)
+}
+
+// counted returns the ids of the entries that count. Its loop allocates, which withTally must not do for each filing.
+func (m *Meter) counted() (ids []index.ID) {
+	entries, _ := m.index.All()
+	for e := range entries {
+		if m.Counts(e) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // Holders implements access.Holdings.
