@@ -88,6 +88,31 @@ Each of the last four fails a test in `index/place_test.go`.
 - I measured a jump from the newest place. A drone that flies away has its place kept at the edge of the hazard's reach, so it would soon have been refused as if it had jumped.
 - I counted a late report from before a change of plan as straying, although it was inside the plan of its time. It now gets a place and no alarm.
 
+## What independent testing found
+
+Two testers who had not written the rule drove real processes: about 85 scripted cases, an upgrade from 280435f with 13 drones in the air, and two runs of 24 drones for 200 and 240 s under kills, pauses, wiped disks and wrong clocks. In those runs a rival asked for an answered position after nearly every step, by a filing, a window, an alternative, a dry run, a raw reservation or an emergency, and was never let in against the invariant. The faults were all in what the model left out, and most in the filter of jumps.
+
+| Find | Cause | Now |
+|---|---|---|
+| A punctual drone refused a flight six hours ahead | A starting node, or one fast clock, put the answer so late that no place was booked | Only a time within 15 s of the present refuses. If a later one would, the command waits |
+| Nine garbled heights pushed out the true place | A ninth place dropped the earliest by date alone | See below |
+| After the first fix, eight garbled heights got the true drone 429, 20 times of 20 | Jumps free nothing, so they did not free each other | A doubted place gives way when there is no room |
+| One jump into the plan withdrew the hazard of a drone 4 km away | The newest place decided the state, whatever it was | A doubted place lifts no alarm |
+| 13 jumps in 2 s closed sky 58 km from the plan | Each was measured from the one before | All are measured from the believed place |
+| One garbled height made a landed flight contingent | No landing could reach that place for 200 s | A landing that frees the believed place drops the doubted ones before it |
+| 3 km in one second freed the true place | The jump was timed from the last logged report, 14 s before | It is timed from the end of the place's window |
+| A drone that went round, and then fell silent, got a 30 m hazard | Its place stayed a pad after the plan had lost that pad | A change of plan tests that |
+| A volume declared for 8 minutes ahead closed sky 4 km off at once | Its place had no start, so the limit on reach was void | It begins with its volume, or at any leap of time |
+| Reports from just before a change were called outside | The new plan began just after the present, which trails | 2 s are allowed for that |
+
+**One flag for jumps.** A place is *doubted* if the newest believed place cannot reach it. I weighed two other rules, and built neither. If any later report freed a doubted place, no room would be needed, but a false first fix that came back would free the true position. If a doubted place were no news at all, a true stray would raise no alarm after a false first fix. So a doubted place may start protection and ends none. The cost is that after a false *first* fix the flight stays nonconforming until the drone could have flown from it, which is up to 41 s for 5 km. A drone over about 65 m/s that reports only every 15 s is doubted wrongly.
+
+**Wrong guess.** I first let a declared volume begin by run time alone. An existing test showed that it was still asleep after time had been set back.
+
+**Left open,** each with a test: a drone over 5 km from its plan, a rough position, and a late report after a landing. To skip that last report would trust a drone's clock never to go back. Steps of under 1 km can still lead a hazard away, and backdated reports can block sky with no change of state. Both are the known issue of false positions.
+
+**Also seen.** With legs of 10 s and margins of 10 s, a follower's dry run was refused 0 times of 365 when reports were 2 s old, and 48 times when they were 4 s old. At the upgrade, one of two reports with one time had no place. The checker excused a flight in the air that brought its time at a drone forward, and no longer does. Of eleven more mistakes that were planted in the index, five passed the tests about drones. Three of those now fail one. The other two are expiry that ignores places, and a test of places that has spent its work.
+
 ## Scripts whose set-up this changes
 
 | Script | Change | The same case |

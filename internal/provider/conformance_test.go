@@ -160,6 +160,7 @@ func TestDeclaring(t *testing.T) {
 		w.fails(400, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.04))) // It cannot be 3 km away yet.
 		require.NoError(w, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.025)))
 		require.Equal(w, index.Nonconforming, w.report(a, at(0.01)).Entry.State)
+		w.wait(55 * time.Second) // It could fly so far by then.
 		w.report(a, at(0.07))
 		w.wait(61 * time.Second)
 		require.Equal(w, index.Contingent, w.read(a, "f").Entry.State)

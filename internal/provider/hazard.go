@@ -21,7 +21,7 @@ func withinReach(e *index.Entry, at geo.LngLat) geo.LngLat {
 		return at
 	}
 	// A new plan has left the drone far behind, so it is followed from its last place.
-	if last := e.Places.Newest(); last != nil && !within(flight, last.Point(), index.HazardReachM+roundingM) {
+	if last := e.Places.Believed(); last != nil && !within(flight, last.Point(), index.HazardReachM+roundingM) {
 		if geo.DistanceM(last.Point(), at) < index.HazardReachM-roundingM {
 			return at
 		}
@@ -46,9 +46,9 @@ func within(flight *geo.Plan, at geo.LngLat, metres float64) bool {
 	return err == nil && geo.StaysWithin(spot, 0, flight, metres)
 }
 
-// hasJumped reports whether no drone can have flown from a flight's newest place to a position, which withinReach has moved to kept.
+// hasJumped reports whether no drone can have flown from a flight's believed place to a position, which withinReach has moved to kept.
 func hasJumped(e *index.Entry, at Position, kept geo.LngLat) bool {
-	last := e.Places.Newest()
+	last := e.Places.Believed()
 	if last == nil {
 		return false
 	}

@@ -51,7 +51,7 @@ func TestTwoClocksThatComeBackFastMakeNoPunctualDroneOverdue(t *testing.T) {
 		a := w.Node("alpha-1")
 		require.Equal(w, index.Activated, w.read(a, "f").Entry.State)
 		w.report(a, at(0.03))
-		w.wait(10 * time.Second)
+		w.wait(20 * time.Second) // It could fly back by then.
 		require.Equal(w, index.Activated, w.report(a, at(0.01)).Entry.State, "it recovers")
 		w.wait(2 * time.Minute)
 		require.NotEqual(w, index.Activated, w.read(a, "f").Entry.State, "silence still counts")

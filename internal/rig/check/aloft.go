@@ -108,7 +108,7 @@ func (w *worker) intrudes(f *flight, s *state, v solid) bool {
 	switch {
 	case end <= s.firstSeen: // It may have been over by its answer.
 		return false
-	case w.keepsProbe(s):
+	case w.keepsProbe(s, start):
 		return false
 	case !held:
 		return start < s.earliest+keptAhead
@@ -146,9 +146,9 @@ func (w *worker) holdsProbe(s *state, during span) (met contact) {
 }
 
 // keepsProbe reports whether a version is a change to a flight that was under way, and had been cleared into the probe
-// already. To keep an overlap is no clearance into it.
-func (w *worker) keepsProbe(s *state) bool {
-	ahead := span{s.earliest, s.firstSeen + keptAhead}
+// already by the start of the volume that holds it. To keep an overlap is no clearance into it, but to bring one forward is.
+func (w *worker) keepsProbe(s *state, start int64) bool {
+	ahead := span{max(start, s.earliest), max(start+s.window, s.firstSeen)}
 	return s.phase == stateActivated && slices.ContainsFunc(s.flight.states, func(old *state) bool {
 		underWay := old != s && (old.ghost || old.phase == stateActivated)
 		return underWay && !old.absent && old.possible(s.birth()) && w.holdsProbe(old, ahead) != apart

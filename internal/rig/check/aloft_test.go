@@ -186,6 +186,14 @@ var skyFaults = []fault{
 		s.report(4, outside, nil)
 		s.put(rival.activated().moved("diverted", cell{4, 0}, cell{2, 1}), "rival-active", ok)
 	}},
+	{"a flight under way brings its time at a stray drone forward", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		rival := newTrip("b", "rival", cell{2, 0}, cell{4, 1})
+		s.file(rival)
+		s.activate(rival, ok)
+		s.report(4, outside, nil)
+		s.put(rival.activated().moved("sooner", cell{pick(s, 3.0, 4), 0}, cell{4, 1}), "rival-active", ok)
+	}},
 	{"a report from inside the plan is called outside", Conformance, func(s *script) {
 		s.launch(hovering)
 		s.report(0, pick(s, inside, outside), nil)

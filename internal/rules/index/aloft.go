@@ -133,6 +133,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 	case newest.Course.Astray():
 		e.brief, e.alarmed = e.brief || e.State == Activated, s.seq
 		e = s.restated(e, max(e.State, Nonconforming))
+	case newest.doubted: // A jump lifts no alarm.
 	case e.recoversBy(newest.Dated, e.until, s.soonestPossible()) && !s.hasDeclaredVolumes(e.ID):
 		e = s.restated(e, Activated)
 	}
@@ -140,7 +141,10 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 }
 
 // followLanding is follow after a report from the ground. Once that has freed every place, only a declaration keeps a hazard.
-func (s *state) followLanding(r row, e *Entry) *Entry {
+func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
+	if r.entry.Places.Believed() != nil && e.Places.Believed() == nil { // It bears out the believed reports, so the jumps between were false.
+		e.Places = e.Places.without(func(p *Place) bool { return p.doubtedBefore(dated) })
+	}
 	if len(e.Places) == 0 && len(r.entry.Places) > 0 && !e.declared {
 		if drawn := s.indexHazard(e.ID); drawn.entry != nil {
 			s.close(drawn, Ended)
@@ -160,6 +164,7 @@ func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
 	e.beginsAloft = old.underWay(s.present()) && !wasPad
+	e.Places = e.Places.edited(func(p *Place) { p.onPad = p.onPad && e.hasPad(p.Space) })
 	return s.follow(r, e, sh, byIndex)
 }
 

@@ -70,11 +70,11 @@ func (e *Entry) hazardSpace(drawn *Entry, present int64) (volumes []geo.Volume) 
 	}
 	// Whoever declares doubts where the drone is, and a contingent drone may only be passing over its pad.
 	passesOver := e.State == Contingent && drawn != nil && isCylinder(drawn.Plan.Volume(0))
-	padWillDo := !e.declared && !passesOver
+	padWillDo, hasLeftPlan := !e.declared && !passesOver, newest.Course.Astray() && !newest.doubted
 	for _, p := range slices.Concat(Places{newest}, e.Places) {
 		space := round(p.Fix)
 		switch {
-		case p.Course == noCourse, p.Course == inPlan && newest.Course.Astray():
+		case p.Course == noCourse, p.Course == inPlan && hasLeftPlan:
 			continue
 		case p.onPad && padWillDo, p.Course == nearPlan && e.brief:
 			space = p.Space.Volumes()

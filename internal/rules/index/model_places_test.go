@@ -20,7 +20,7 @@ func (m model) drones(p pool, self ID) (shown []*Entry) {
 			id = e.Flight
 		}
 		for _, place := range e.Places {
-			if booked := place.since <= p.Now() && guardEnds(p)-70*second < place.due; booked || id == self {
+			if booked := place.since <= p.Now() && guardEnds(p)-70*second < place.due; booked || id == self || place.begins > p.RunTime() {
 				continue
 			}
 			volumes := place.Space.Volumes()

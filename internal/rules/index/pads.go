@@ -59,6 +59,11 @@ func (e *Entry) mayBePad(i int) bool {
 	return mayCopy(e.Plan, []int{i})
 }
 
+// hasPad reports whether a pad of the flight's has the outline of a space's first volume.
+func (e *Entry) hasPad(space *geo.Plan) bool {
+	return findPad(e.Plan, func(i int, _ bool) bool { return e.mayBePad(i) && geo.SameOutline(e.Plan, i, space, 0) }) != 0
+}
+
 // PadAt returns one more than the number of the flight's pad that a position is in or under, or zero.
 func (e *Entry) PadAt(at geo.LngLat, altitudeM float64) int {
 	return findPad(e.Plan, func(i int, _ bool) bool { return e.mayBePad(i) && inOrUnder(e.Plan, i, at, altitudeM) })

@@ -20,6 +20,9 @@ import (
 // That needs no order of arrival and no memory at a node, and a report for which a place stands already
 // needs no write (report.go).
 //
+// A jump that no drone can make frees nothing. It gets a place too, since the report before it may be the false
+// one. But that place is doubted: it may raise an alarm and lifts none, and it gives way when there is no room.
+//
 // States and published hazards follow from the places (aloft.go). They are news, and the rule does not rest on them.
 
 const (
@@ -101,8 +104,10 @@ type Place struct {
 	within int
 	// onPad says that Space is a pad, and so is all the hazard that its drone needs.
 	onPad bool
-	// lapses is a run time.
-	lapses int64
+	// doubted says that the flight had a believed place from which no drone can have come here. Then Through == Dated.
+	doubted bool
+	// begins and lapses are run times. begins is zero unless the place is a volume that was declared for later, and time has not leapt since.
+	begins, lapses int64
 }
 
 func (p *Place) fields(k *codec) {
@@ -115,6 +120,8 @@ func (p *Place) fields(k *codec) {
 	number(k, &p.due)
 	number(k, &p.within)
 	k.flag(&p.onPad)
+	k.flag(&p.doubted)
+	number(k, &p.begins)
 	number(k, &p.lapses)
 	if k.hashing {
 		k.array(p.digest[:])
@@ -138,9 +145,9 @@ func placeOver(volumes ...geo.Volume) *Place {
 	return &Place{Space: space, digest: weigh(space).digest}
 }
 
-// Reaches reports whether a drone could fly between the place's report and another.
+// Reaches reports whether a drone could fly between the place and a report. A report that was not logged may have put it here until Through.
 func (p *Place) Reaches(at geo.LngLat, altitudeM float64, dated int64) bool {
-	seconds := min(max(dated-p.Dated, p.Dated-dated), hour) / second
+	seconds := min(max(dated-p.Through, p.Dated-dated, 0), hour) / second
 	reachM := float64(jumpSlackM + fastestMS*seconds)
 	return math.Abs(altitudeM-float64(p.AltitudeM)) <= reachM && geo.DistanceM(p.Point(), at) <= reachM
 }
@@ -149,6 +156,8 @@ func (p *Place) Reaches(at geo.LngLat, altitudeM float64, dated int64) bool {
 func (p *Place) freedBy(at Fix, dated int64) bool {
 	return p.Through < dated && p.Reaches(at.Point(), float64(at.AltitudeM), dated)
 }
+
+func (p *Place) doubtedBefore(dated int64) bool { return p.doubted && p.Through < dated }
 
 // Places are an entry's, in the order of logging. Versions share the list, so it is never changed in place.
 type Places []*Place
@@ -211,12 +220,18 @@ func (ps Places) Newest() (newest *Place) {
 	return newest
 }
 
+// Believed returns the newest place that is not doubted, or nil.
+func (ps Places) Believed() *Place {
+	return ps.without(func(p *Place) bool { return p.doubted }).Newest()
+}
+
 // BookedAt reports whether there are places, and their flight's plan still holds all of them at a time.
 func (ps Places) BookedAt(when int64) bool {
 	return len(ps) > 0 && !slices.ContainsFunc(ps, func(p *Place) bool { return p.due <= when })
 }
 
-// with adds a place. If there is no room, those go that a logged report would have freed, had it come after them. If none would, it returns nil.
+// with adds a place. If there is no room, those go that a logged report would have freed, had it come after them.
+// Failing that, the first doubted place goes that is dated before the new one. If there is none, it returns nil.
 func (ps Places) with(added *Place) Places {
 	all := append(slices.Clip(ps), added)
 	if len(all) <= maxPlaces {
@@ -225,10 +240,14 @@ func (ps Places) with(added *Place) Places {
 	kept := all.without(func(p *Place) bool {
 		return p != added && slices.ContainsFunc(all, func(other *Place) bool { return other.Course != noCourse && p.freedBy(other.Fix, other.Dated) })
 	})
-	if len(kept) > maxPlaces {
+	if len(kept) <= maxPlaces {
+		return kept
+	}
+	first := slices.IndexFunc(kept, func(p *Place) bool { return p.doubtedBefore(added.Dated) })
+	if first < 0 {
 		return nil
 	}
-	return kept
+	return kept.without(func(p *Place) bool { return p == kept[first] })
 }
 
 // lapse returns the run time at which the last of the places lapses, or zero.
@@ -239,12 +258,15 @@ func (ps Places) lapse() (at int64) {
 	return at
 }
 
-// placesOver returns a place for each of a hazard's volumes that is not over. It lasts as long as that has left, and no report frees it.
+// placesOver returns a place for each of a hazard's volumes that is not over. It begins and ends with that volume, and no report frees it.
 func (s *state) placesOver(hazard *geo.Plan, spaces Places) (places Places) {
 	for i, space := range spaces {
 		if left := hazard.Extent(i).End - s.present(); left > 0 && space != nil {
 			p := *space
 			p.lapses = s.runTime() + min(left, placeLife)
+			if wait := hazard.Extent(i).Start - s.latestPossible(); wait > 0 {
+				p.begins = s.runTime() + wait
+			}
 			places = append(places, &p)
 		}
 	}

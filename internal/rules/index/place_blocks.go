@@ -90,6 +90,8 @@ type placeTest struct {
 	// now is pool time. The command is answered by mayBeBy even if only one clock is right, and
 	// by is the same unless that is far past the present. by <= mayBeBy.
 	now, by, mayBeBy int64
+	// run is run time.
+	run int64
 	// work is what the test has cost so far, which is the same at every node.
 	work int64
 }
@@ -98,7 +100,7 @@ type placeTest struct {
 func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest {
 	mayBeBy := max(min(answerBy, lastTime), s.places.shownLatest.Load()+AnswerTime)
 	by := min(mayBeBy, s.shownPresent.Load()+MaxForesight+AnswerTime)
-	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by, mayBeBy: mayBeBy}
+	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by, mayBeBy: mayBeBy, run: s.shownSteady.Load()}
 }
 
 func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
@@ -122,7 +124,7 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 		t.places.index.Search(p, i, 0, spaceSpan, func(found placed, j int) bool {
 			if level(mine, found.Space.Extent(j)) && p.Box(i).Meets(found.Space.Box(j)) {
 				near++
-				if found.flight != t.self && !t.booked(found.Place) {
+				if found.flight != t.self && found.begins <= t.run && !t.booked(found.Place) {
 					pairs = append(pairs, placePair{found, i, j})
 				}
 			}

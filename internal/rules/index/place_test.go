@@ -197,7 +197,7 @@ func TestAJumpThatNoDroneCanMakeFreesNothing(t *testing.T) {
 	for now := 20 * second; now <= 50*second; now += second {
 		p.tick(now)
 		p.hover(f, 9000)
-		require.Equal(t, now < 47*second, p.refusesAt(1000, 1000), "after %d s", now/second)
+		require.Equal(t, now < 50*second, p.refusesAt(1000, 1000), "after %d s", now/second)
 	}
 }
 

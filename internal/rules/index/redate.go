@@ -1,6 +1,10 @@
 package index
 
-import "github.com/airpact/airpact/internal/rules/geo"
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
 
 // Places count run time, so they need nothing when pool time leaps or is set back. But hazards have dates,
 // and this file draws them afresh round the new time. Plans keep their owners' times.
@@ -109,6 +113,12 @@ func (s *state) rearmIntents() {
 // retimeHazard makes a hazard last from the present for as long as its places do, or for HazardLife if it has none.
 // It leaves one that does so already, near enough. It dates the hazard anew, so that it is retimed again if this present proves false.
 func (s *state) retimeHazard(r row) {
+	if slices.ContainsFunc(r.entry.Places, func(p *Place) bool { return p.begins != 0 }) { // Run time may have missed some of the wait.
+		e := *r.entry
+		e.Places = e.Places.edited(func(p *Place) { p.begins = 0 })
+		s.swap(s.entries, r, &e, nil, s.cursor)
+		r = s.row(r.id)
+	}
 	present, left := s.present(), HazardLife
 	if len(r.entry.Places) > 0 {
 		left = r.entry.Places.lapse() - s.runTime()

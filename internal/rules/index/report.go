@@ -39,9 +39,9 @@ type Report struct {
 func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	s := x.state.Load()
 	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}
-	// The plan may have been changed since the report was made, for one that begins at the change.
+	// The plan may have been changed since the report was made, for one that begins at the change, which the present trails.
 	begins, _ := e.Plan.Span()
-	when, own := max(r.Time, min(begins, e.changedAt)), 0
+	when, own := max(r.Time, min(begins, e.changedAt+ClockLead)), 0
 	latest := s.places.shownLatest.Load() + ClockLead + ReportLead
 	if r.Time > latest { // The pool's clocks contradict its date, so they say where the drone should be.
 		when = s.shownPresent.Load()

@@ -90,7 +90,7 @@ func (c *Sight) prepare(s *state, party string) step {
 		e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
 		switch {
 		case c.Course == noCourse:
-			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e)}
+			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e, c.Dated)}
 		case c.isStoodFor(&e):
 			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, nil, byIndex)}
 		case space(r.entry) == nil:
@@ -138,8 +138,8 @@ func (e *Entry) mayReportFrom(at Fix) bool {
 	if withinReach(at.box().Grown(NonconformingRadiusM), e.Plan) {
 		return true
 	}
-	newest := e.Places.Newest()
-	return newest != nil && geo.DistanceM(newest.Point(), at.Point()) <= HazardReachM
+	last := e.Places.Believed()
+	return last != nil && geo.DistanceM(last.Point(), at.Point()) <= HazardReachM
 }
 
 // isStoodFor reports whether the place that the sender found is still there, and no report that was logged since makes this one news.
@@ -193,7 +193,10 @@ func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	p, copied := *space, mayCopy(e.Plan, c.Volumes)
 	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
 	p.seq, p.lapses = s.seq, s.runTime()+placeLife
-	if len(e.Places) >= roomyPlaces {
+	if last := e.Places.Believed(); last != nil {
+		p.doubted = !last.Reaches(c.Point(), float64(c.AltitudeM), c.Dated)
+	}
+	if p.doubted || len(e.Places) >= roomyPlaces {
 		p.Through = p.Dated
 	}
 	if c.Course != inPlan {

@@ -23,7 +23,7 @@ func (p pool) guards(f *Entry, xM, yM float64) bool {
 func survey3km(start, end int64) geo.Volume { return disc(5000, 5000, 1500, start, end) }
 
 func TestReportsHaveOneEffectInEveryOrder(t *testing.T) {
-	places := []float64{5000, 7000, 4200, 2900} // The second and the fourth are outside the plan.
+	places := []float64{5000, 7000, 5800, 2900} // The second and the fourth are outside the plan.
 	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 2, 0, 1}, {2, 0, 1}, {3, 0, 1, 2}, {1, 3, 2, 1}, {0, 1, 2, 3}} {
 		p := newPool(t)
 		f := p.fly("a", flight("f", survey3km(0, 50*second)))
