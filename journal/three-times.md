@@ -118,3 +118,7 @@ The schedules' promise that jumps never put the present ahead is now about clock
 Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The one with two wrong clocks still demands it of the present, once the readings have settled and unless most running clocks are fast. The test of an incident waits for readings before it skips time. For a step that has `at_latest`, fault runs ask history just before its `at` and at its `at_latest`, since either version may be right in between. The amendment that let a disputed leap be taken has no use, and its test is gone.
 
 The script with the slow replay fills its log with position reports. It passed while every report was a write. Most now write nothing, and it ran for ten minutes without a verdict, so it needs other traffic.
+
+## A flaky test that was right
+
+`TestADroneWhosePlanEndedWhileThePoolStalledKeepsItsSky` got 503 in place of 409 in 6 of 600 runs, at a node that had restarted with a fast clock. Such a node believes the index once twelve samples have seen the log move. The sampler read the log's position twice, and lost any move that fell between the two. And since readings come as often as samples, two could fall in one sample and none in the next. Either way the wait outlasted the request. It now reads the position once, and one still sample is no stall. Its failing case then passed 4,000 runs. The two changes were not tried apart.

@@ -70,15 +70,18 @@ func (p *Proposer) FollowPresent(ctx context.Context) (task func()) {
 }
 
 func (p *Proposer) samplePresent(ctx context.Context) {
-	origin, lagging := p.pace.origin.Load(), 0
+	origin, lagging, movedBefore := p.pace.origin.Load(), 0, false
 	for was, seq := p.Index.Present(), p.Index.Seq(); ctx.Err() == nil; Pause(ctx, paceInterval*time.Microsecond) {
-		present, moved := p.Index.Present(), p.Index.Seq() != seq
+		present, seqNow := p.Index.Present(), p.Index.Seq()
+		moved := seqNow != seq
+		// Readings come as often as samples, so two may fall in one sample and none in the next. That is no stall.
+		running := moved || movedBefore
 		shown := present - stopwatch()
 		origin = max(origin-drift, shown)
 		switch gained := present - was; {
 		case gained > 0 && origin-shown <= staleAfter:
 			lagging = 0
-		case moved && gained <= 2*paceInterval: // One that gains more is catching up.
+		case running && gained <= 2*paceInterval: // One that gains more is catching up.
 			lagging++
 		}
 		believed := moved && lagging >= patientSamples
@@ -90,7 +93,7 @@ func (p *Proposer) samplePresent(ctx context.Context) {
 		}
 		p.pace.origin.Store(origin)
 		p.followStart(moved)
-		was, seq = present, p.Index.Seq()
+		was, seq, movedBefore = present, seqNow, moved
 	}
 }
 
