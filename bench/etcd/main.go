@@ -122,7 +122,9 @@ func (c *cluster) measure(ctx context.Context, value string) result {
 			return err
 		})
 	})
-	all.Go(func() { r.GeneratorCores = meter.Own(ctx, start.Add(warmUp), *duration).CPU.Seconds() / duration.Seconds() })
+	all.Go(func() {
+		r.GeneratorCores = meter.Own(ctx, start.Add(warmUp), *duration).CPU.Seconds() / duration.Seconds()
+	})
 	r.Cores, r.MostMB = meter.Total(meter.Watch(ctx, c.servers, start.Add(warmUp), *duration))
 	all.Wait()
 	r.Classes = []meter.Row{{Name: "put", Summary: meter.Summarize(puts)}, {Name: "get", Summary: meter.Summarize(gets)}}

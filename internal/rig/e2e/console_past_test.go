@@ -97,6 +97,7 @@ func TestConsoleShowsThePastOverStreetsFromAFile(t *testing.T) {
 		require.NoError(t, os.Rename(dir, dir+".old"))
 		require.NoError(t, os.WriteFile(dir, nil, 0o600))
 	}
+	clocks.awaitReadings(providers[0])
 	clocks.skip(6*time.Minute, during, area)
 	b.set("from", during.Add(4*time.Minute).Format(inputLayout))
 	b.sees("#in-view", "has not signed it")

@@ -35,7 +35,9 @@ func newTimeMachine(t *testing.T, p *pool.Pool) timeMachine {
 
 // skip puts the clocks so far ahead, and returns once history has the present.
 func (m timeMachine) skip(ahead time.Duration, at time.Time, area client.Area, providers ...client.PoolProvider) (past *client.History) {
-	m.awaitReadings(providers[0])
+	if len(providers) > 0 {
+		m.awaitReadings(providers[0])
+	}
 	require.NoError(m.t, os.WriteFile(m.file+".new", []byte(ahead.String()), 0o600))
 	require.NoError(m.t, os.Rename(m.file+".new", m.file))
 	for _, p := range providers {
