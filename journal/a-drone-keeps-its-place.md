@@ -111,7 +111,7 @@ Two testers who had not written the rule drove real processes: about 85 scripted
 
 **Left open,** each with a test: a drone over 5 km from its plan, a rough position, and a late report after a landing. To skip that last report would trust a drone's clock never to go back. Steps of under 1 km can still lead a hazard away, and backdated reports can block sky with no change of state. Both are the known issue of false positions.
 
-**Also seen.** With legs of 10 s and margins of 10 s, a follower's dry run was refused 0 times of 365 when reports were 2 s old, and 48 times when they were 4 s old. At the upgrade, one of two reports with one time had no place. The checker excused a flight in the air that brought its time at a drone forward, and no longer does. Of eleven more mistakes that were planted in the index, five passed the tests about drones. Three of those now fail one. The other two are expiry that ignores places, and a test of places that has spent its work.
+**Also seen.** With legs of 10 s and margins of 10 s, a follower's dry run was refused 0 times of 365 when reports were 2 s old, and 48 times when they were 4 s old. The upgrade lost no position but one of two with one time, which 280435f had freed already. The checker excused a flight in the air that brought its time at a drone forward, and no longer does. Of eleven more mistakes that were planted in the index, five passed the tests about drones. Three of those now fail one. The other two are expiry that ignores places, and a test of places that has spent its work.
 
 ## Scripts whose set-up this changes
 
