@@ -68,6 +68,8 @@ A present that had been ahead left two things behind. A standard intent that it 
 
 The first plan was to find a stall as a gap between readings. There is none: readings wait in the same queue as the write, and are dated all through the stall. But each says what its node had heard. So the index keeps the oldest change that no majority has heard, and once that is 2.5 s old the page is cut short at it. That is 2 s and the 250 ms on each side, so that a shorter stall, which fault runs do not excuse, keeps its history. Pages and proofs have the same format as before.
 
+At first a change counted as heard only once a majority said so. Two fault runs on a starved machine then lost the last seconds before an outage, both on a bare majority, where that means the slowest provider. One of any two is honest, so two now do. A test with one slow provider of three shows the gain. That this was the cause in those runs is inferred, since their logs had been compacted.
+
 While clocks disagree, changes are dated by the present, and the page stays open. If the others come round, it is kept.
 
 A seeded test of the real index found a hole: a period of doubt could end on a reading that had itself waited in a stall. Now no period ends while a change waits, unless the reading shows the log moving.

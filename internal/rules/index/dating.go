@@ -2,7 +2,7 @@ package index
 
 // This file keeps the time by which history and timelines date changes, and says when it cannot be trusted.
 //
-// A change took effect after the reading before it in the log, and before a majority had heard the reading
+// A change took effect after the reading before it in the log, and before two providers had heard the reading
 // after it. It is dated by the first, which is the present. That can be far out in three ways: the log
 // stalls in between, the clocks disagree, or the present leaps. Each begins a period of doubt. The period
 // keeps its history unless a change waited out a stall, or the present leapt after a change.
@@ -44,7 +44,7 @@ type dating struct {
 	heard, leaptFrom int64
 }
 
-// unheard stands for the changes that no majority is yet known to have applied. It is zero if there are none.
+// unheard stands for the changes that no two providers are yet known to have applied. It is zero if there are none.
 type unheard struct {
 	// first and last are the earliest possible time at the first and the last of them, and date is the first one's date.
 	first, last, date int64
@@ -105,9 +105,10 @@ type Listener interface {
 // It is zero from a snapshot until the next reading.
 func (x *Index) Heard() int64 { return x.state.Load().shownHeard.Load() }
 
-func (s *state) heardByMajority() int64 {
-	members := s.rules.Load().charter
-	return s.recentWatches(members).ranked(func(w *watch) int64 { return w.last.Heard }).reachedBy(members.Majority())
+func (s *state) heardByMajority() int64 { return s.heardBy(s.rules.Load().charter.Majority()) }
+
+func (s *state) heardBy(providers int) int64 {
+	return s.recentWatches(s.rules.Load().charter).ranked(func(w *watch) int64 { return w.last.Heard }).reachedBy(providers)
 }
 
 // date follows a reading, before which the clock was as was.
@@ -152,11 +153,13 @@ func (s *state) noteChanges(was *clock) (moving bool) {
 		}
 		d.seen, w.last = s.cursor, was.earliest
 	}
+	// One of any two is honest, and what it has applied is in force. So a slow third provider costs no history.
+	heard := s.heardBy(min(2, s.rules.Load().charter.Majority()))
 	switch {
-	case d.heard > w.last || w.date == 0:
+	case heard > w.last || w.date == 0:
 		*w = unheard{}
-	case d.heard > w.first:
-		w.first, w.date = d.heard, min(w.date+d.heard-w.first, d.at)
+	case heard > w.first:
+		w.first, w.date = heard, min(w.date+heard-w.first, d.at)
 	default:
 		return false
 	}

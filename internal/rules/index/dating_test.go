@@ -92,6 +92,31 @@ func TestHistoryIsRightOrDoesNotKnowUnderDrawnFaults(t *testing.T) {
 	require.Greater(t, answered, asked/5)
 }
 
+// On a bare majority the third provider may apply the log seconds late. The other two show that it moves.
+func TestOneSlowProviderOfThreeCostsNoHistory(t *testing.T) {
+	s, history := chronicled(t)
+	s.start(parties...)
+	s.run(2 * second)
+	s.stop("d", "e")
+	s.run(3 * second)
+	began, heard := s.truth, s.Earliest()
+	s.file("a", flight("f", pad(3*hour, 4*hour)))
+	for s.truth < began+5*second {
+		s.truth += readingEvery
+		for _, party := range parties[:3] {
+			reading := s.reading(party)
+			if party == "c" {
+				reading.Heard = heard
+			}
+			s.must(Done, party, reading)
+		}
+	}
+	s.run(70 * second)
+	shown, knows := history.shows(began + 3*second)
+	require.True(t, knows)
+	require.Equal(t, 1, shown)
+}
+
 // The first readings of a stall still bring news of those before it, so the minute's page ends as if the log were moving.
 func TestKnownIssueAStallThatBeginsAsAMinuteEndsIsMisdatedForAMoment(t *testing.T) {
 	s, history := chronicled(t)

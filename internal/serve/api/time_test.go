@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -27,15 +28,18 @@ func TestADisputedJumpOfTheClocksRaisesAnAlarmAndEndsNoFlight(t *testing.T) {
 
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(vitals.Collector{Index: n.Index, Now: time.Now})
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	gapS := 0.0
-	for _, family := range families {
-		if family.GetName() == "airpact_pool_time_gap_seconds" {
-			gapS = family.GetMetric()[0].GetGauge().GetValue()
+	// The alarm may come with the second fast reading, and the gap only with the third.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		gapS := 0.0
+		for _, family := range families {
+			if family.GetName() == "airpact_pool_time_gap_seconds" {
+				gapS = family.GetMetric()[0].GetGauge().GetValue()
+			}
 		}
-	}
-	require.InDelta(t, 365*24*3600, gapS, 60)
+		require.InDelta(t, 365*24*3600, gapS, 60)
+	}, 20*time.Second, 10*time.Millisecond)
 
 	disputed := n.Index.Now()
 	require.Eventually(t, func() bool { return n.Index.Now() > disputed+500_000 }, 20*time.Second, 10*time.Millisecond, "pool time goes on")
