@@ -151,7 +151,10 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 	if !slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.moments = append(append(p.moments, moments...), present)
+		// Beside clocks that are a day fast, a step may truly say that it was taken by tomorrow. History cannot have that time yet.
+		p.moments = append(p.moments, slices.DeleteFunc(append(moments, present), func(m moment) bool {
+			return m.at.After(time.Now()) && slices.ContainsFunc(steps, func(s client.Step) bool { return s.AtLatest.Equal(m.at) })
+		})...)
 	}
 	return nil
 }
@@ -198,7 +201,7 @@ func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
 		open = slices.DeleteFunc(open, func(q question) bool {
 			err := p.ask(ctx, q)
 			if err != nil && late && (client.StatusOf(err) != http.StatusNotFound || !fetched.excuse(q.ID, q.at) || p.canFetch(ctx, q)) {
-				p.journal.fail("history lost", "%s has no record of %s: %v", q.Nodes[q.node].Name, q.at.UTC().Format(timeLayout), err)
+				p.journal.fail("history lost", "%s has no record of %s: %v", q.Nodes[q.node].Name, q.at.UTC().Format(time.DateOnly+" "+timeLayout), err)
 			}
 			return err == nil || late
 		})
