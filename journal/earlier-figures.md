@@ -147,3 +147,21 @@ Through the command line, on a local pool of 15 nodes and 300,000 volumes, on 22
 | `flights`, 5,500 of them | 0.4 to 0.5 |
 | `audit` | 2.2 to 2.3 |
 | `status`; `receipt get` | 0.05; 0.07 to 0.10 |
+
+## What the fixes after v0.4.0 cost
+
+Here v0.4.0 and f1677e7, an unreleased build after 280435f, ran in turn, three times each, with 15 nodes on one machine of 32 AMD EPYC cores and one disk, `--round-trip 30ms` and `--seed 7`.
+
+| Benchmark | Figure | v0.4.0 | f1677e7 |
+|---|---|---|---|
+| `peak`, 10 s | Ordinary median | 52, 51, 51 | 78, 58, 58 |
+| | Clearance p99 | 123, 67, 59 | 118, 72, 75 |
+| | Query p99 | 45, 42, 44 | 61, 46, 47 |
+| | Changing a subscription, median | 38, 38, 38 | 92, 76, 77 |
+| | Cores | 10.3, 9.3, 9.8 | 13.3, 11.7, 11.8 |
+| `aloft`, scale 0.2, 15 s | A position report's median | 37, 37, 37 | 85, 84, 85 |
+| | Clearance p99 | 56, 55, 53 | 63, 59, 63 |
+
+The gap is wider on a busy host. In the first run of f1677e7, the machine's cores waited 100 s in all for the host, against 2 to 13 s in the others.
+
+The fixes were not timed one by one. Each write to a log now takes two syncs, mirrors judge every plan for themselves, and a position report is logged before it is answered. With two providers whose disks take 150 to 200 ms to sync, 24 to 79% of answers said `majority`, against none before. The rate of reports that a pool can take has not been measured.

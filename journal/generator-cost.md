@@ -1,6 +1,6 @@
 # A generator that is not the limit
 
-Every figure is from one virtual machine of 32 cores at a load average of 55 to 120. No run on it was on time, so all were void, and **the generator has not yet been proved against the echo on a quiet machine.** Processor times there are inflated by cache misses and wake-ups. Compare them only within a table.
+Every figure is from one virtual machine of 32 cores at a load average of 55 to 120. No run on it was on time, so all were void. The last section has later runs on a quiet one. Processor times there are inflated by cache misses and wake-ups. Compare them only within a table.
 
 ## The problem
 
@@ -66,3 +66,9 @@ The best saves a fifth, and adds 0.3 ms to every wait. The polled timer also had
 A schedule holds volumes in the compact encoding, dated from a fixed moment, and each run moves them to its own. It does not hold whole requests, since those have the run's ids, and differ between the Go and plain clients. One file serves any number of parts. Queries are not in it, since each part only ever drew its own. The nation's at scale 1 took 55 s of processor to draw and is 259 MB. At scale 3, a part read its fifth in 0.3 s.
 
 A saved preload is the pool's own folders, and for each part its tokens and its record of the preload's writes. Reading the flights back from the pool would need no record, but the checker would then trust the pool for what had been filed. Its flights are booked a week ahead, since a stored flight cannot be moved. The time that it saves at scale 20 has not been measured.
+
+## On a quiet machine
+
+Three runs of `bench echo --round-trip 40ms` at scale 1, with drones and operators, on 32 cores that ran nothing else: lateness had a p99 of 0.54, 0.52 and 0.55 ms, and the generator took 2.7 to 2.9 cores. The worst class's p99 was 1.6 to 2.2 ms over the echo's 40. So by itself the generator is not the limit at the peak.
+
+Beside the 15 nodes of a pool on that machine it is. Three runs of the whole peak had a lateness of 3.1, 3.0 and 3.0 ms, with the nodes on 17 cores and the generator on 4, and were void. With `--bare` it was 2.4, 1.8 and 2.0 ms, and the generator took 1.8 cores where that of 280435f took 2.9 to 3.2. The links' proxies run in the generator's process, and it has no cores of its own. Neither has been tried as the cause.
