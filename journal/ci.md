@@ -1,0 +1,30 @@
+# CI that fails only for a reason, and says which
+
+## The problem
+
+CI refused finished work twice running. Once the disk was full. The second time the last lines showed only fuzzing that had passed, because each stage wrote to one stream, and the failure had come minutes earlier. Twenty property tests also drew fresh seeds, and one of them failed one run in 25, on a real bug in the feed.
+
+What is left of that second run's output shows a test of the provider that got 503 under the race detector. One such test failed 6 of 600 runs, for a real fault: see [three-times.md](three-times.md#a-flaky-test-that-was-right). That it was the same test is a guess.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How to name failures | Each job has a log, and 30 lines of awk read `go test`'s plain output | `go test -json` with gotestsum is sturdier, but jobs that are no Go tests need the plain way anyway |
+| How to fix rapid's seed | Importing `effort` sets it, and a test demands that import | A variable in CI alone would leave the README's command to luck |
+| How a found seed joins the rest | Rapid's own files of failures, and one file for each test that uses `effort.EachSeed` | A list in the source needs a person to copy the number |
+| Fuzzing | It moved to `.ci/run search`. Saved inputs still run as tests | Fuzzing in the gate is fresh luck in every run |
+| Keeping real clocks from starving | Simulations and models run in the kernel's idle class from the start | Giving pools a round of their own left most cores idle for minutes |
+| The provider under the race detector | One process for each test, on one thread each | One process on one thread took 550 s |
+
+Sleeps that stood for a condition became waits in two tests, and one was needless. Most that remain either pace a load or let time pass to show that nothing happens. A few in fault tests set when a fault strikes, and were left alone.
+
+## Times
+
+On 32 cores, from an empty build cache, a clean clone passed in 20 min 55 s. The long simulation alone is about 170 processor-minutes, and ended after 14 min 17 s. The aim of 15 minutes was missed. For the last six minutes the simulation's run under the race detector was nearly alone, since it came last in its lane. It now has a lane of its own.
+
+## What went wrong
+
+- Two fault runs lost history in the same second, on a machine that other work was loading, half a minute after the builds had ended. We suspect the cache's write-back, so the builds are now synced before any pool starts. It also showed a weakness in [how history finds a stall](three-times.md#history).
+- A test that panicked left two browsers running. Each job's process group is now ended with it.
+- Deleting old files from a build cache that was in use made builds fail with a missing file. CI empties the cache only before it starts, and only if it is large.
