@@ -126,3 +126,5 @@ The script with the slow replay fills its log with position reports. It passed w
 `TestADroneWhosePlanEndedWhileThePoolStalledKeepsItsSky` got 503 in place of 409 in 6 of 600 runs, at a node that had restarted with a fast clock. Such a node believes the index once twelve samples have seen the log move. The sampler read the log's position twice, and lost any move that fell between the two. And since readings come as often as samples, two could fall in one sample and none in the next. Either way the wait outlasted the request. It now reads the position once, and one still sample is no stall. Its failing case then passed 4,000 runs. The two changes were not tried apart.
 
 A fault run with wrong clocks also reported lost history, as 409 `too_recent`. That was the run's mistake. Beside two clocks that were a day fast, a timeline truly gave an `at_latest` of the next day, and the run demanded history of that moment. Its message showed only the time of day, which hid that.
+
+A timeline could answer 500 just after an outage. A node that has just started takes the latest possible time to be for ever, and a step that it applied then kept that as its `at_latest`, which JSON cannot carry. Until the log narrows it, such a step now shows the latest time that any clock read.

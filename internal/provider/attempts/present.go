@@ -39,8 +39,8 @@ const (
 	settledSamples = 4
 	// presentPause is how often a waiting request looks again.
 	presentPause = 10 * time.Millisecond
-	// anyTime is the estimate of a node that cannot tell how late it is.
-	anyTime = geo.Forever / 2
+	// AnyTime is the estimate of a node that cannot tell how late it is.
+	AnyTime = geo.Forever / 2
 )
 
 // pace follows the index's present with a stopwatch.
@@ -161,7 +161,7 @@ func (p *Proposer) Earliest() int64 {
 // It needs no wait, and may be far too late at a node that has just started.
 func (p *Proposer) Latest() int64 {
 	if p.Starting() {
-		return anyTime
+		return AnyTime
 	}
 	return max(p.Time(), p.Index.LatestPossible(), p.counted(stopwatch()))
 }
@@ -177,7 +177,7 @@ func (p *Proposer) counted(elapsed int64) int64 {
 	origin := p.pace.origin.Load()
 	switch {
 	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < p.Index.Present()-staleAfter:
-		return anyTime // The node has just started, and its clock is slow.
+		return AnyTime // The node has just started, and its clock is slow.
 	case origin == 0:
 		return p.Now().UnixMicro()
 	}

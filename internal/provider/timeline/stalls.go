@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -23,6 +24,8 @@ type lateness struct {
 	// appliedBy is a time by which it had taken effect, and narrowed is set once the log has said one too.
 	appliedBy atomic.Int64
 	narrowed  atomic.Bool
+	// byClocks is the latest time that a clock read then. It stands in while a node that has just started has no estimate.
+	byClocks int64
 }
 
 // noteLateness needs mu.
@@ -33,7 +36,7 @@ func (s *Steps) noteLateness(h *heldStep) {
 	}
 	if now > max(h.at, h.atLatest)+foundLate {
 		h.appliedBy.Store(now)
-		h.earliest = s.index.Earliest()
+		h.earliest, h.byClocks = s.index.Earliest(), max(time.Now().UnixMicro(), s.index.LatestPossible())
 		s.late = append(s.late, h)
 	}
 }
@@ -50,7 +53,11 @@ func (s *Steps) Heard(earliest, by int64) {
 
 // latest returns the latest date that a step can have.
 func (h *heldStep) latest() int64 {
-	if by := h.appliedBy.Load(); by > h.at+foundLate {
+	by := h.appliedBy.Load()
+	if by >= attempts.AnyTime {
+		by = h.byClocks
+	}
+	if by > h.at+foundLate {
 		return max(h.atLatest, by)
 	}
 	return h.atLatest
