@@ -25,6 +25,6 @@ On 32 cores, from an empty build cache, a clean clone passed in 20 min 55 s. The
 
 ## What went wrong
 
-- Two fault runs lost history in the same second, on a machine that other work was loading, half a minute after the builds had ended. We suspect the cache's write-back, so the builds are now synced before any pool starts. It also showed a weakness in [how history finds a stall](three-times.md#history).
+- Two fault runs lost history in the same second, on a machine that other work was loading, half a minute after the builds had ended. We blamed the cache's write-back, and the builds are now synced before any pool starts. That guess was at best incomplete, since one of them failed again. The fault was in [how history finds a stall](three-times.md#history).
 - A test that panicked left two browsers running. Each job's process group is now ended with it.
 - Deleting old files from a build cache that was in use made builds fail with a missing file. CI empties the cache only before it starts, and only if it is large.

@@ -2,7 +2,7 @@ package index
 
 // This file keeps the time by which history and timelines date changes, and says when it cannot be trusted.
 //
-// A change took effect after the reading before it in the log, and before two providers had heard the reading
+// A change took effect after the reading before it in the log, and before any provider had heard the reading
 // after it. It is dated by the first, which is the present. That can be far out in three ways: the log
 // stalls in between, the clocks disagree, or the present leaps. Each begins a period of doubt. The period
 // keeps its history unless a change waited out a stall, or the present leapt after a change.
@@ -44,7 +44,7 @@ type dating struct {
 	heard, leaptFrom int64
 }
 
-// unheard stands for the changes that no two providers are yet known to have applied. It is zero if there are none.
+// unheard stands for the changes that no provider is yet known to have applied. It is zero if there are none.
 type unheard struct {
 	// first and last are the earliest possible time at the first and the last of them, and date is the first one's date.
 	first, last, date int64
@@ -153,8 +153,9 @@ func (s *state) noteChanges(was *clock) (moving bool) {
 		}
 		d.seen, w.last = s.cursor, was.earliest
 	}
-	// One of any two is honest, and what it has applied is in force. So a slow third provider costs no history.
-	heard := s.heardBy(min(2, s.rules.Load().charter.Majority()))
+	// On a bare majority with a link cut, only the leader may learn what is committed, and it answers for that.
+	// So one provider's word is enough. A liar can thus have a write that waited out a stall dated at its start.
+	heard := s.heardBy(1)
 	switch {
 	case heard > w.last || w.date == 0:
 		*w = unheard{}

@@ -92,8 +92,8 @@ func TestHistoryIsRightOrDoesNotKnowUnderDrawnFaults(t *testing.T) {
 	require.Greater(t, answered, asked/5)
 }
 
-// On a bare majority the third provider may apply the log seconds late. The other two show that it moves.
-func TestOneSlowProviderOfThreeCostsNoHistory(t *testing.T) {
+// On a bare majority two providers may apply the log seconds late. The third shows that it moves.
+func TestTwoSlowProvidersOfThreeCostNoHistory(t *testing.T) {
 	s, history := chronicled(t)
 	s.start(parties...)
 	s.run(2 * second)
@@ -105,7 +105,7 @@ func TestOneSlowProviderOfThreeCostsNoHistory(t *testing.T) {
 		s.truth += readingEvery
 		for _, party := range parties[:3] {
 			reading := s.reading(party)
-			if party == "c" {
+			if party != "a" {
 				reading.Heard = heard
 			}
 			s.must(Done, party, reading)
