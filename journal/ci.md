@@ -21,7 +21,7 @@ Sleeps that stood for a condition became waits in two tests, and one was needles
 
 ## Times
 
-On 32 cores, from an empty build cache, a clean clone passed in 20 min 55 s. The long simulation alone is about 170 processor-minutes, and ended after 14 min 17 s. The aim of 15 minutes was missed. For the last six minutes the simulation's run under the race detector was nearly alone, since it came last in its lane. It now has a lane of its own.
+On 32 cores, from an empty build cache, a clean clone passed in 20 min 55 s. The long simulation alone is about 170 processor-minutes, and ended after 14 min 17 s. The aim of 15 minutes was missed. For the last six minutes the simulation's run under the race detector was nearly alone, since it came last in its lane. It now has a lane of its own. The next run took 20 min 23 s, but other tests ran beside it, so the gain is not measured.
 
 ## What went wrong
 
