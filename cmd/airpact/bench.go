@@ -232,6 +232,9 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 		return config, fmt.Errorf("--part %q is not of the form I/N, such as 2/5", f.part)
 	}
 	config.Part--
+	if scenario == sim.Burst && !given("client") {
+		config.Client = sim.PlainClient
+	}
 	if scenario == sim.Nation && !given("round-trip") && !given("unequal") {
 		f.network.RoundTrip, f.network.Unequal = nationLeastTrip, nationLongestTrip-nationLeastTrip
 	}

@@ -21,7 +21,7 @@ const (
 
 // weatherHold returns when each of a metro's held flights is moved.
 func (c Config) weatherHold(metro int) []time.Duration {
-	if c.Scenario != Nation || metro != heldMetro {
+	if c.Scenario != Nation && c.Scenario != Burst || metro != heldMetro {
 		return nil
 	}
 	due := make([]time.Duration, int(math.Round(heldFlights*c.Scale)))
@@ -54,7 +54,7 @@ type MetroResult struct {
 
 func (r *Result) addMetros(samples []sample) {
 	var metros [math.MaxUint8 + 1]struct{ plans, queries, reports []meter.Wait }
-	count, firstHeldMs := 0, int32(math.MaxInt32)
+	count := 0
 	for _, s := range samples {
 		m := &metros[s.Metro]
 		switch count = max(count, 1+int(s.Metro)); {
@@ -65,16 +65,9 @@ func (r *Result) addMetros(samples []sample) {
 			m.queries = append(m.queries, s.Wait)
 		case s.Class == report:
 			m.reports = append(m.reports, s.Wait)
-		case s.Class == weatherHold:
-			firstHeldMs = min(firstHeldMs, s.DueMs)
 		}
 	}
-	for _, s := range samples {
-		if s.Class == weatherHold {
-			through := uint64(s.DueMs-firstHeldMs)*1000 + uint64(s.Wait)
-			r.HoldThrough = max(r.HoldThrough, meter.Wait(min(through, uint64(meter.Forever))))
-		}
-	}
+	_, _, r.HoldThrough = holdSpan(samples)
 	for i, m := range metros[:count] {
 		r.Metros = append(r.Metros, MetroResult{fmt.Sprint("metro ", i+1), meter.Summarize(m.plans), meter.Summarize(m.queries), meter.Summarize(m.reports)})
 	}

@@ -46,7 +46,8 @@ func (r *Result) Print(w io.Writer) {
 	for _, provider := range slices.Sorted(maps.Keys(r.Errors)) {
 		sayf("first failure at %s: %s", provider, r.Errors[provider])
 	}
-	if troubles[r.Scenario] != nil {
+	r.printBurst(w)
+	if troubles[r.Scenario] != nil || r.Burst != nil {
 		var medians, longest []meter.Wait
 		for _, s := range r.Seconds {
 			medians, longest = append(medians, s.Writes.P50), append(longest, max(s.Writes.Max, s.Queries.Max))

@@ -68,7 +68,8 @@ func (l *Load) addQueries() {
 	})
 	var due []time.Duration
 	for i := range a.queries {
-		if i == 0 || !a.queries[i].sharesWith(&a.queries[i-1]) || i-int(a.firsts[len(a.firsts)-1]) == compact.MaxAreas {
+		shares := i > 0 && l.config.Client == GoClient && a.queries[i].sharesWith(&a.queries[i-1])
+		if !shares || i-int(a.firsts[len(a.firsts)-1]) == compact.MaxAreas {
 			a.firsts, due = append(a.firsts, uint32(i)), append(due, a.queries[i].departs)
 		}
 	}

@@ -141,7 +141,8 @@ type Result struct {
 	ViaGoClient []Group `json:"via_go_client,omitempty"`
 	// Providers has the scenario's own classes, for each provider.
 	Providers []Group `json:"providers,omitempty"`
-	// Metros and HoldThrough are for the nation. The latter runs from the weather hold's start to its last answer.
+	// Metros is for the nation, and Burst for that scenario. HoldThrough runs from a weather hold's start to its last answer.
+	Burst       *BurstResult      `json:"burst,omitempty"`
 	Metros      []MetroResult     `json:"metros,omitempty"`
 	HoldThrough meter.Wait        `json:"hold_through_ms,omitempty"`
 	Lost        []string          `json:"lost_providers,omitempty"`
@@ -258,6 +259,9 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	}
 	if config.Scenario == Nation {
 		r.addMetros(surviving)
+	}
+	if config.Scenario == Burst {
+		r.addBurst(surviving)
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Waits)) {
 		row := meter.Row{Name: name, Summary: meter.Summarize(m.Waits[name])}

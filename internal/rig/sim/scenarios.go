@@ -34,6 +34,7 @@ func Scenarios() []Scenario {
 		{Nation, "40 metros and 100,000 drones, with a weather hold and a surge, in place of the peak", usual, nil, peakClasses},
 		{Echo, "the peak, to a server that does no work: what the generator can send", usual, nil, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
+		{Burst, "a weather hold moves 15,000 flights in 2 s, from plain clients unless --client is given", usual, nil, nil},
 		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},
 		{"contested", "five providers write to one cell 10,000 times a second", usual, setUpContested, []class{contested}},
 		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},

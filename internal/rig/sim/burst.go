@@ -1,0 +1,70 @@
+package sim
+
+// This file says how a pool bore the scenario burst, in which a weather hold moves a quarter of a day's flights in 2 s.
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/airpact/airpact/internal/rig/sim/meter"
+)
+
+// Burst is the scenario that puts the nation's weather hold on top of the peak.
+const Burst = "burst"
+
+// recoveryTakes is how long after the last request of a burst waits must be as usual.
+const recoveryTakes = 3 * time.Second
+
+// BurstResult has the waits of all requests but the hold's own, by when they were due.
+type BurstResult struct {
+	Before meter.Summary `json:"before"`
+	// During lasts until recoveryTakes after the hold's last request was due.
+	During meter.Summary `json:"during"`
+	After  meter.Summary `json:"after"`
+}
+
+// holdSpan returns when the first and last requests of a weather hold were due, and the time from the first to the last answer.
+func holdSpan(samples []sample) (firstMs, lastMs int32, through meter.Wait) {
+	firstMs = math.MaxInt32
+	for _, s := range samples {
+		if s.Class == weatherHold {
+			firstMs, lastMs = min(firstMs, s.DueMs), max(lastMs, s.DueMs)
+		}
+	}
+	for _, s := range samples {
+		if s.Class == weatherHold {
+			through = max(through, meter.Wait(min(uint64(s.DueMs-firstMs)*1000+uint64(s.Wait), uint64(meter.Forever))))
+		}
+	}
+	return firstMs, lastMs, through
+}
+
+func (r *Result) addBurst(samples []sample) {
+	firstMs, lastMs, through := holdSpan(samples)
+	var before, during, after []meter.Wait
+	for _, s := range samples {
+		switch {
+		case s.Class == weatherHold:
+		case s.DueMs < firstMs:
+			before = append(before, s.Wait)
+		case int64(s.DueMs-lastMs) < recoveryTakes.Milliseconds():
+			during = append(during, s.Wait)
+		default:
+			after = append(after, s.Wait)
+		}
+	}
+	r.HoldThrough, r.Burst = through, &BurstResult{meter.Summarize(before), meter.Summarize(during), meter.Summarize(after)}
+}
+
+func (r *Result) printBurst(w io.Writer) {
+	if r.Burst == nil {
+		return
+	}
+	meter.PrintTable(w, "all but the hold\t"+meter.Columns,
+		meter.Row{Name: "before it", Summary: r.Burst.Before}.Cells(),
+		meter.Row{Name: fmt.Sprintf("during it, and for %v more", recoveryTakes), Summary: r.Burst.During}.Cells(),
+		meter.Row{Name: "after that", Summary: r.Burst.After}.Cells())
+	_, _ = fmt.Fprintf(w, "the weather hold was through in %v ms\n", r.HoldThrough)
+}
