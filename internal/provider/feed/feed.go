@@ -71,6 +71,7 @@ type Feed struct {
 	ring  atomic.Pointer[ring]
 	work  chan struct{}
 	waker waker
+	marks markNames
 
 	// edits are changes to the book that the table lacks. If stale, it lacks more.
 	// Those in begun wait for the rest of their transaction.
@@ -139,6 +140,7 @@ func (f *Feed) Stats() Stats {
 // Run dispatches events and drops expired subscriptions until ctx ends, and then ends all streams.
 func (f *Feed) Run(ctx context.Context) {
 	defer f.config.Book.Watch(keyPrefix, f.noteEdit)()
+	defer f.marks.watch(f.config.Book)()
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { f.runChores(ctx) })

@@ -80,11 +80,7 @@ func (m mark) of(operator string) book.Put {
 // A book that is behind, or cannot be read, can only cost a stream from there a resync.
 func (f *Feed) AfterQuery(operator string, at index.Position) Cursor {
 	c := After(at)
-	for _, key := range [...]string{markPrefix + operator, restoreKey} {
-		value, _, _ := f.config.Book.Get(key)
-		m, _ := decodeMark(value)
-		c.marks ^= m.name
-	}
+	c.marks = f.marks.at(f.config.Book, markPrefix+operator) ^ f.marks.at(f.config.Book, restoreKey)
 	return c
 }
 
