@@ -10,6 +10,8 @@ import (
 	proxies "github.com/airpact/airpact/internal/rig/link"
 )
 
+// The test holds up the main connection itself. Random loss would hold up the spares too, and
+// whether copies then go on is a matter of luck. TestCopiesGoOnOnlyWhileTheyComeOnTime has that rule.
 func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 	const roundTrip = 40 * time.Millisecond
 	a, b := newTestNode(t, "a-1"), newTestNode(t, "b-1")
@@ -18,30 +20,49 @@ func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 	var err error
 	far.Addr, err = links.Route("a", "b", b.peer.Addr)
 	require.NoError(t, err)
-	links.SetAll(func(_, _ string) proxies.Condition { return proxies.Condition{Delay: roundTrip / 2, Loss: 0.02} })
-	a.SetPeers([]Peer{far}, roundTrip)
-	b.SetPeers([]Peer{a.peer}, roundTrip)
+	links.Add("spare", b.peer.Addr)
+	links.SetAll(func(_, _ string) proxies.Condition { return proxies.Condition{Delay: roundTrip / 2} })
+	// A connection that is silent for some round trips is replaced, and may lose messages.
+	a.SetPeers([]Peer{far}, patience)
+	b.SetPeers([]Peer{a.peer}, patience)
 
-	from := (*b.links.Load())["a-1"]
-	copiesHaveWon := func() bool {
-		from.mu.Lock()
-		defer from.mu.Unlock()
-		return from.in != nil && time.Duration(from.in.sequence.copiesUntil.Load()) > clock()+leastPoints*pointLasts
-	}
-	var sent uint64
-	for began, more := time.Now(), 500; more > 0; sent++ {
-		require.Less(t, time.Since(began), 3*patience, "no copy came before its original")
-		a.Network(Index).Send("b-1", binary.BigEndian.AppendUint64(nil, sent))
-		time.Sleep(time.Millisecond)
-		if copiesHaveWon() {
-			more--
+	var sent, heard uint64
+	send := func(messages int) {
+		for range messages {
+			a.Network(Index).Send("b-1", binary.BigEndian.AppendUint64(nil, sent))
+			sent++
 		}
 	}
-	require.Equal(t, 1, a.LossyLinks())
-	a.Network(Index).Send("b-1", []byte("end"))
-	for want := range sent {
-		require.Equal(t, want, binary.BigEndian.Uint64(next(t, b.got)))
+	hearAll := func() {
+		for ; heard < sent; heard++ {
+			require.Equal(t, heard, binary.BigEndian.Uint64(next(t, b.got)))
+		}
 	}
+	sendFor := func(d time.Duration) {
+		for began := time.Now(); time.Since(began) < d; time.Sleep(time.Millisecond) {
+			send(1 + int(sent%3))
+		}
+	}
+	holdMain := func(held bool) {
+		links.SetAll(func(_, to string) proxies.Condition {
+			return proxies.Condition{Delay: roundTrip / 2, Cut: held && to == "b", Divert: "spare", Loss: 0.002}
+		})
+	}
+	send(1)
+	hearAll() // The main connection is open, so only spares are diverted.
+
+	for began, overtaken := time.Now(), 0; overtaken < 3; {
+		require.Less(t, time.Since(began), 9*patience, "no copy came before its original")
+		holdMain(true)
+		sendFor(3 * roundTrip)
+		if len(b.got) > 0 && a.LossyLinks() == 1 {
+			overtaken++
+		}
+		holdMain(false)
+		sendFor(roundTrip)
+		hearAll()
+	}
+	a.Network(Index).Send("b-1", []byte("end"))
 	require.Equal(t, "end", string(next(t, b.got)))
 }
 
