@@ -70,7 +70,7 @@ The first plan was to find a stall as a gap between readings. There is none: rea
 
 At first a change counted as heard only once a majority said so. Two fault runs on a starved machine then lost the last seconds before an outage, both on a bare majority, where that means the slowest provider. One of any two is honest, so two now do. A test with one slow provider of three shows the gain. That was not enough: `TestChaosUnderLastingFaults` failed again on a quiet machine. With a bare majority and the link between its two followers cut, only the leader learns what is committed. It goes on clearing flights for about 2 s, and history was cut short at the link's failure. So one provider's word now does. The price is that a liar can hide a stall, and have a write that waited it out dated at its start, as 280435f did with no liar. The cause is inferred from the nodes' messages, since the logs had been compacted.
 
-`TestChaos` then failed once more, on a demand that the rule cannot meet. Only the leader's provider could apply the log for 6 s. The others sent no readings, so pool time stood still, and after 3 s the leader cleared flights again. The run took any clearance to mean that history must know that time. It now excuses a spell in which one provider alone cleared flights, which is looser. Seats that can reach a leader could go on sending readings, and the excuse could then go. That needs a change to the core, and was not tried.
+`TestChaos` then failed once more, on a demand that the rule cannot meet. Only the leader's provider could apply the log for 6 s. The others sent no readings, so pool time stood still, and after 3 s the leader cleared flights again. The run took any clearance to mean that history must know that time. For a while it excused a spell in which one provider alone cleared flights (c8edac7a). The excuse is gone, since a seat now sends readings for as long as its leader may be serving. It stops when the leader does, because time that ran on while no drone could report would mark them all, with none of the grace that follows an outage. Letting such seats apply the log too was rejected: they would have only the leader's word that a majority holds an entry.
 
 While clocks disagree, changes are dated by the present, and the page stays open. If the others come round, it is kept.
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -25,7 +26,8 @@ func (p *Provider) sendReading(w stopwatch) {
 	p.seated.Store(seated)
 	if seated {
 		heard := p.index.Earliest() // It must have been heard by the time that the stopwatch is read.
-		p.announce(&index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds(), Heard: heard})
+		reading := &index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds(), Heard: heard}
+		_, _ = p.log.Submit(index.Encode(reading), replica.Reading) // The next reading makes up for one that fails.
 	}
 }
 

@@ -44,6 +44,7 @@ type (
 const (
 	Ordinary = core.Ordinary
 	Urgent   = core.Urgent
+	Reading  = core.Reading
 )
 
 // The ways in which a command or a barrier can fail.

@@ -64,8 +64,9 @@ type batch struct {
 func (od *ordering) submit(data []byte, class Class, ticket any) error {
 	p := &od.proposer
 	share := 1 + int(class)
+	useful := od.reads.available() || class == Reading && od.reads.leaderMayServe()
 	switch {
-	case !od.reads.available(), od.catchUp.fetching: // A snapshot may put the machine on another branch than the log.
+	case !useful, od.catchUp.fetching: // A snapshot may put the machine on another branch than the log.
 		return ErrNoMajority
 	case p.count >= share*maxWaitingCommands, p.bytes+len(data) > share*maxWaitingBytes, len(data) > MaxCommandBytes:
 		return ErrOverloaded

@@ -20,6 +20,9 @@ type Class uint8
 const (
 	Ordinary Class = iota
 	Urgent
+	// Reading is for a reading of a clock, whose result nobody awaits. Other nodes need it for as
+	// long as they serve, so a seat takes it even while it cannot itself see what is committed.
+	Reading
 )
 
 // Status describes a replica for people and for metrics.

@@ -51,6 +51,8 @@ type reads struct {
 	provedAt time.Duration
 	freshAt  time.Duration
 	behindAt time.Duration // since when it has been too far behind to become available, or zero
+
+	leaderServedAt time.Duration // when the leader last said that it had lately proved a round
 }
 
 // A proof says that a round is fresh once the machine has reached a point.
@@ -124,6 +126,10 @@ func (rd *reads) inTouchAt() time.Duration { return min(rd.freshAt, rd.provedAt)
 // served reports whether a round has lately been proved. Unlike available, it does not wait for the machine.
 func (rd *reads) served() bool { return rd.now-rd.provedAt < 2*rd.timing.timeout }
 
+// leaderMayServe reports whether the leader may still be taking its own callers' commands. Of three
+// seats, two may hear only the leader. They then learn of no commit, while the leader counts all three.
+func (rd *reads) leaderMayServe() bool { return rd.now-rd.leaderServedAt < unavailableAfter }
+
 func (rd *reads) beat() {
 	rd.wanted = rd.wanted || rd.now-rd.startedAt >= rd.timing.heartbeat/2
 }
@@ -132,6 +138,9 @@ func (rd *reads) beat() {
 // an answer to one of this node's (Echo), or, from its own seat, a round that is proved (FreshEcho).
 func (rd *reads) onRounds(p *peer, old *wire.Status) {
 	s := p.status
+	if p == rd.election.leader && s.Served {
+		rd.leaderServedAt = rd.now
+	}
 	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
 		switch {
 		case s.Delegate && p.party == rd.peers.party:

@@ -46,7 +46,6 @@ type journal struct {
 	bare       []check.Outage // when too few providers could hold an entry to certify it
 	misdated   []check.Outage // from when a clock was moved until the pool was whole again
 	cleared    []time.Time
-	clearedBy  []string             // the provider of each
 	clearedAt  map[string]time.Time // the latest, by node
 	calmStall  time.Duration
 	assured    []assured

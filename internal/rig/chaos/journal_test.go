@@ -73,18 +73,3 @@ func TestHistoryIsExcusedOnlyNearAWrongClockOrAStall(t *testing.T) {
 		require.Equal(t, well, j.wellDated(second(at)), at)
 	}
 }
-
-func TestHistoryIsDemandedWheneverTwoProvidersClearFlights(t *testing.T) {
-	j := newJournal(nil)
-	j.from, j.to = second(0), second(40)
-	for at := range 40 {
-		by := []string{"a", "b"}[at%2]
-		if at >= 10 && at < 20 {
-			by = "a"
-		}
-		j.cleared, j.clearedBy = append(j.cleared, second(float64(at))), append(j.clearedBy, by)
-	}
-	for at, demanded := range map[float64]bool{7: true, 15: false, 22: false, 24: true, 39: true} {
-		require.Equal(t, demanded, j.wellDated(second(at)), at)
-	}
-}

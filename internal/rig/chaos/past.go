@@ -250,7 +250,7 @@ func near(doubts []check.Outage, at time.Time) bool {
 // wellDated reports whether a time is of the run, and not near one in which a clock was wrong or the pool stood still.
 func (j *journal) wellDated(at time.Time) (well bool) {
 	j.locked(func() {
-		doubts, last := slices.Concat(j.misdated, j.loneSpells()), j.from
+		doubts, last := slices.Clone(j.misdated), j.from
 		for _, cleared := range append(j.cleared, j.to) {
 			if cleared.Sub(last) > clockSlack {
 				doubts = append(doubts, check.Outage{From: last, To: cleared})
@@ -260,25 +260,6 @@ func (j *journal) wellDated(at time.Time) (well bool) {
 		well = at.After(j.from) && !near(doubts, at)
 	})
 	return well
-}
-
-// loneSpells returns the times of over clockSlack in which only one provider cleared flights. With a link cut on a
-// bare majority, only the leader learns what is committed. The others then send no readings, so pool time stands still.
-func (j *journal) loneSpells() (spells []check.Outage) {
-	began := 0
-	for i, by := range j.clearedBy {
-		if by == j.clearedBy[began] {
-			continue
-		}
-		if j.cleared[i].Sub(j.cleared[began]) > clockSlack {
-			spells = append(spells, check.Outage{From: j.cleared[began], To: j.cleared[i]})
-		}
-		began = i
-	}
-	if began > 0 && j.to.Sub(j.cleared[began]) > clockSlack {
-		spells = append(spells, check.Outage{From: j.cleared[began], To: j.to})
-	}
-	return spells
 }
 
 // ask judges a node's record of a moment. Its error says why there was none.

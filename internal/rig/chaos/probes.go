@@ -39,10 +39,7 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 				if n%3 == 2 {
 					fileAndRegret(ctx, p, node, id, plan)
 				} else if _, err := p.operator.At(node).File(ctx, id, plan); err == nil {
-					j.locked(func() {
-						j.cleared, j.clearedAt[p.Nodes[node].Name] = append(j.cleared, time.Now()), time.Now()
-						j.clearedBy = append(j.clearedBy, p.ID)
-					})
+					j.locked(func() { j.cleared, j.clearedAt[p.Nodes[node].Name] = append(j.cleared, time.Now()), time.Now() })
 				}
 			})
 		}
