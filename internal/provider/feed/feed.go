@@ -244,11 +244,23 @@ func (f *Feed) stirNear(in *ring, last uint64) {
 		return
 	}
 	touched := map[cell]bool{}
+	touch := func(c cell) {
+		if watchers := f.watchers[c]; watchers != nil && !touched[c] {
+			touched[c] = true
+			f.stir(watchers)
+		}
+	}
 	for at := f.released.Cursor + 1; at <= last; at++ {
 		change := in.get(at)
 		if change == nil {
 			f.stir(f.readers) // Each finds the gap for itself.
 			return
+		}
+		if change.locate(); change.cells != nil {
+			for _, c := range change.cells {
+				touch(c)
+			}
+			continue
 		}
 		for box := range change.boxes {
 			cells := spanOf(box)
@@ -257,10 +269,7 @@ func (f *Feed) stirNear(in *ring, last uint64) {
 				return
 			}
 			for c := range cells.cells() {
-				if watchers := f.watchers[c]; watchers != nil && !touched[c] {
-					touched[c] = true
-					f.stir(watchers)
-				}
+				touch(c)
 			}
 		}
 	}

@@ -50,6 +50,9 @@ type matcher struct {
 	sites  []*site // by handle
 	// box holds every area that the matcher has had since it was last empty.
 	box geo.Box
+	// sieve holds every cell that an area touches. It is made afresh once over siftAgainAt have been added.
+	sieve       sieve
+	siftAgainAt int64
 
 	finders [maxFinders]finder
 	matches []match
@@ -78,6 +81,7 @@ func (m *matcher) add(id string, area *geo.Plan) {
 			m.box = area.Box(0)
 		}
 		m.byArea[key], m.box = s, m.box.Union(area.Box(0))
+		m.sift(s)
 	}
 	m.byID[id], s.ids = s, append(s.ids, id)
 }

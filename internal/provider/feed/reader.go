@@ -290,7 +290,7 @@ func (r *Reader) match() bool {
 			r.mustResync = Behind
 			break
 		}
-		if change.near(r.matcher.box) {
+		if change.near(r.matcher) {
 			r.changes = append(r.changes, change)
 		}
 		r.matched = change.Position

@@ -27,8 +27,10 @@ type record struct {
 	// shown is the entry in its events: the new one, or the last if it left the sky.
 	shown *index.Entry
 
-	boxOnce sync.Once
+	// locate sets box, and cells unless they are too many.
+	located sync.Once
 	box     geo.Box
+	cells   []cell
 
 	// cost is what the ring has been charged for it, or 0 once it is evicted.
 	cost atomic.Int64
@@ -74,15 +76,20 @@ func (c *record) boxes(yield func(geo.Box) bool) {
 	}
 }
 
-// near reports whether the change may concern anything in a box.
-func (c *record) near(box geo.Box) bool {
-	c.boxOnce.Do(func() {
-		c.box = c.shown.Plan.Box(0)
+// locate works out where the change is. That is left to its first reader, so that applying the log does not wait for it.
+func (c *record) locate() {
+	c.located.Do(func() {
+		c.box, c.cells = c.shown.Plan.Box(0), c.listCells()
 		for b := range c.boxes {
 			c.box = c.box.Union(b)
 		}
 	})
-	return c.box.Meets(box)
+}
+
+// near reports whether the change may concern any of a matcher's areas.
+func (c *record) near(m *matcher) bool {
+	c.locate()
+	return c.box.Meets(m.box) && m.sieve.mayHoldAny(c.cells)
 }
 
 // ring keeps the latest changes of one lineage, within a budget of bytes. One
