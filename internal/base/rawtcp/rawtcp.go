@@ -3,10 +3,12 @@
 package rawtcp
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // maxHeldBytes bounds what Gather keeps back.
@@ -39,7 +41,18 @@ func New(c net.Conn) net.Conn {
 func (c *Conn) Gather(n int) { c.awaited.Store(int64(n)) }
 
 // SyscallConn implements syscall.Conn.
-func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.tcp.SyscallConn() }
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error {
+	return cmp.Or(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+// SetReadDeadline implements net.Conn. Putting a deadline off is nearly free, and succeeds even on a closed connection.
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
+
+// SetWriteDeadline is SetReadDeadline for writes.
+func (c *Conn) SetWriteDeadline(t time.Time) error { return c.socket.SetWriteDeadline(t) }
 
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }

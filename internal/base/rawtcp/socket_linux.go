@@ -12,7 +12,7 @@ import (
 // block, so the scheduler need not be told of them; telling it wakes the
 // runtime's monitor thread for most messages.
 type socket struct {
-	raw                  syscall.RawConn
+	raw                  patient
 	read, write, offered transfer
 }
 
@@ -34,7 +34,8 @@ func (t *transfer) use(call uintptr, wait bool) {
 }
 
 func (s *socket) open(c *net.TCPConn) {
-	s.raw, _ = c.SyscallConn() // it fails only for a nil connection
+	s.raw.RawConn, _ = c.SyscallConn() // it fails only for a nil connection
+	s.raw.reads.arm, s.raw.writes.arm = c.SetReadDeadline, c.SetWriteDeadline
 	s.read.use(syscall.SYS_READ, true)
 	s.write.use(syscall.SYS_WRITE, true)
 	s.offered.use(syscall.SYS_WRITE, false)
