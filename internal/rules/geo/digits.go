@@ -54,6 +54,28 @@ func appendNumber(dst []byte, x float64) []byte {
 	return dst[:len(dst)+n]
 }
 
+// appendSteps is appendNumber for a coordinate that is given in ten-millionths of a degree.
+func appendSteps(dst []byte, steps int32) []byte {
+	dst = slices.Grow(dst, 16)
+	n, out, size := 0, (*[16]byte)(dst[len(dst):len(dst)+16]), uint64(max(steps, -steps))
+	if steps < 0 {
+		out[0], n = '-', 1
+	}
+	if size >= 100e7 {
+		out[n], n = '1', n+1
+	}
+	if size >= 10e7 {
+		out[n], n = '0'+byte(size/10e7%10), n+1
+	}
+	digits := eightDigits(size % 10e7)
+	out[n], n = '0'+byte(digits), n+1
+	if decimals := digits &^ 0xff; decimals != 0 {
+		le.PutUint64(out[n:], decimals|asciiZeros&^0xff|'.')
+		n += 8 - bits.LeadingZeros64(decimals)/8
+	}
+	return dst[:len(dst)+n]
+}
+
 // sixteenDecimals returns the shortest decimals, padded with zeros, that identify
 // fraction/2^64 among multiples of 2^-precision.
 //

@@ -10,10 +10,7 @@ func (p *Plan) AppendVolumeJSON(dst []byte, i int) []byte {
 		dst = appendPosition(append(dst, `{"circle":{"center":`...), p.firstPosition(v))
 		dst = append(appendNumber(append(dst, `,"radius_m":`...), v.radiusM), '}')
 	} else {
-		dst = append(dst, `{"polygon":[`...)
-		for _, at := range p.positionsOf(v) {
-			dst = append(appendPosition(dst, at), ',')
-		}
+		dst = p.appendCorners(append(dst, `{"polygon":[`...), v)
 		dst[len(dst)-1] = ']'
 	}
 	if !math.IsInf(v.floorM, 0) {
@@ -29,6 +26,21 @@ func (p *Plan) AppendVolumeJSON(dst []byte, i int) []byte {
 		dst = AppendTimeJSON(append(dst, `,"end":`...), v.end)
 	}
 	return append(dst, '}')
+}
+
+// appendCorners follows each with a comma.
+func (p *Plan) appendCorners(dst []byte, v *volume) []byte {
+	if p.isPlain() {
+		for _, at := range p.shortPositions()[v.first:][:v.sent] {
+			dst = append(appendSteps(append(dst, '['), at.lng), ',')
+			dst = append(appendSteps(dst, at.lat), ']', ',')
+		}
+		return dst
+	}
+	for _, at := range p.positions[v.first:][:v.sent] {
+		dst = append(appendPosition(dst, at), ',')
+	}
+	return dst
 }
 
 func appendPosition(dst []byte, at LngLat) []byte {

@@ -125,6 +125,12 @@ func TestNumbersAndTimesMatchTheStandardLibrary(t *testing.T) {
 		if want, got := strconv.FormatFloat(x, 'f', -1, 64), string(appendNumber([]byte("["), x)); "["+want != got {
 			t.Fatalf("%s written as %s", want, got)
 		}
+		steps := r.Int64N(360e7+1) - 180e7
+		steps /= int64(math.Pow10(r.IntN(10)))
+		steps -= steps % int64(math.Pow10(r.IntN(10)))
+		if want, got := strconv.FormatFloat(float64(steps)/1e7, 'f', -1, 64), string(appendSteps(nil, int32(steps))); want != got {
+			t.Fatalf("%s written from its steps as %s", want, got)
+		}
 		us := firstTime + r.Int64N(lastTime-firstTime)
 		us -= us % int64(math.Pow10(r.IntN(9)))
 		if want, got := time.UnixMicro(us).UTC().Format(`"`+time.RFC3339Nano+`"`), string(AppendTimeJSON(nil, us)); want != got {
