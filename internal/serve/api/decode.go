@@ -155,6 +155,10 @@ func (t *instant) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 		}
 		parsed = escaped
 	}
+	return t.set(parsed)
+}
+
+func (t *instant) set(parsed time.Time) error {
 	if year := parsed.UTC().Year(); year < 1 || year > 9999 {
 		return mustBe("in the years 1 to 9999")
 	}

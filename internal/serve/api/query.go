@@ -73,17 +73,32 @@ func (list areasInput) areas(terrain *heights.Terrain) (areas []*geo.Plan, _ err
 	return areas, nil
 }
 
+type queryInput struct {
+	Area    *volumeInput `json:"area"`
+	More    areasInput   `json:"more_areas"`
+	AtLeast string       `json:"at_least"`
+	Page    string       `json:"page"`
+}
+
+func (c *Call) readQuery() (in queryInput, err error) {
+	err = c.Body(func(body []byte) error {
+		if in.Area = skimQuery(body); in.Area != nil {
+			return nil
+		}
+		var decoded queryInput // Only this one goes on the heap.
+		err := decodeJSON(body, &decoded)
+		in = decoded
+		return err
+	})
+	return in, err
+}
+
 func (s *Server) query(ctx context.Context, c *Call) error {
 	if c.namesCompact("Content-Type") {
 		return s.queryMany(ctx, c)
 	}
-	var in struct {
-		Area    *volumeInput `json:"area"`
-		More    areasInput   `json:"more_areas"`
-		AtLeast string       `json:"at_least"`
-		Page    string       `json:"page"`
-	}
-	if err := c.Decode(&in); err != nil {
+	in, err := c.readQuery()
+	if err != nil {
 		return err
 	}
 	area, err := in.Area.area(c.server.config.Terrain)
