@@ -18,9 +18,14 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/internal/base/monitor"
 )
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		monitor.Calm()
+	}
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
