@@ -18,7 +18,7 @@ type Notary struct {
 	Node    string
 	Key     ed25519.PrivateKey // nil where nothing is signed, as in an audit
 	Trusted bool               // every listed node is believed without a signature
-	// Verify stands in for ed25519.Verify if it is set, as it is in the simulation.
+	// Verify stands in for the check of a signature if it is set, as it is in the simulation.
 	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 }
 
@@ -75,7 +75,7 @@ func (n Notary) Sign(s Statement) *wire.Signature {
 	if n.Trusted {
 		return &wire.Signature{Node: n.Node}
 	}
-	return &wire.Signature{Node: n.Node, Signature: ed25519.Sign(n.Key, s[:])}
+	return &wire.Signature{Node: n.Node, Signature: sign(n.Key, s[:])}
 }
 
 // Signer returns the party of the node that signed, or "" if it did not.
@@ -94,7 +94,7 @@ func (n Notary) verify(key ed25519.PublicKey, s Statement, signature []byte) boo
 	if n.Verify != nil {
 		return n.Verify(key, slices.Clone(s[:]), signature) // The copy keeps s off the heap for other callers.
 	}
-	return ed25519.Verify(key, s[:], signature)
+	return verify(key, s[:], signature)
 }
 
 // Signers returns the distinct parties with a valid signature. It checks no
