@@ -71,4 +71,15 @@ A saved preload is the pool's own folders, and for each part its tokens and its 
 
 Three runs of `bench echo --round-trip 40ms` at scale 1, with drones and operators, on 32 cores that ran nothing else: lateness had a p99 of 0.54, 0.52 and 0.55 ms, and the generator took 2.7 to 2.9 cores. The worst class's p99 was 1.6 to 2.2 ms over the echo's 40. So by itself the generator is not the limit at the peak.
 
-Beside the 15 nodes of a pool on that machine it is. Three runs of the whole peak had a lateness of 3.1, 3.0 and 3.0 ms, with the nodes on 17 cores and the generator on 4, and were void. With `--bare` it was 2.4, 1.8 and 2.0 ms, and the generator took 1.8 cores where that of 280435f took 2.9 to 3.2. The links' proxies run in the generator's process, and it has no cores of its own. Neither has been tried as the cause.
+Beside the 15 nodes of a pool on that machine it is. Three runs of the whole peak had a lateness of 3.1, 3.0 and 3.0 ms, with the nodes on 17 cores and the generator on 4, and were void. With `--bare` it was 2.4, 1.8 and 2.0 ms, and the generator took 1.8 cores where that of 280435f took 2.9 to 3.2.
+
+The guess was that it needs cores of its own. These ran in turn on that machine, three times each, for 6 s of the whole peak at 7332657:
+
+| | Lateness, p99 | Ordinary median | Nodes' cores |
+|---|---|---|---|
+| As it is | 5.1, 3.2, 2.5 | 76, 65, 59 | 17.4, 16.5, 16.9 |
+| Nodes kept off eight cores | 2.9, 2.5, 2.9 | 65, 59, 64 | 16.0, 15.7, 16.1 |
+| And the generator kept on those | 4.1, 4.7, 3.5 | 93, 85, 86 | 14.1, 14.0, 14.3 |
+| Nodes at the kernel's idle priority | 1.9, 1.6, 1.0 | 84, 72, 61 | 13.6, 14.0, 14.4 |
+
+So spare cores do little, and only a priority over the nodes puts it on time: a woken thread waits behind a node's, although other cores are idle. That priority also changes what is measured, since the nodes then wait longer and take fewer cores. None of these was kept.
