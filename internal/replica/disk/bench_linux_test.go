@@ -119,3 +119,20 @@ func cpuTime(b *testing.B) time.Duration {
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// BenchmarkSyncedAppend gives the wait and the processor time of one append, alone on its disk.
+func BenchmarkSyncedAppend(b *testing.B) {
+	for _, sizeBytes := range []int{1500, 32 << 10} {
+		b.Run(fmt.Sprint(sizeBytes), func(b *testing.B) {
+			log, err := Options{}.Open(vfs.Default, b.TempDir())
+			require.NoError(b, err)
+			defer log.Close()
+			state, entries, cpuBefore := randomBytes(50), []Entry{{Data: randomBytes(sizeBytes)}}, cpuTime(b)
+			for b.Loop() {
+				entries[0].Index++
+				require.NoError(b, log.Append(state, entries, true))
+			}
+			b.ReportMetric(float64((cpuTime(b)-cpuBefore).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
