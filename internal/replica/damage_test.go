@@ -51,13 +51,14 @@ func (m *member) has(name string) bool {
 	return err == nil
 }
 
-// find calls found with the first place in each of the member's files that holds a text.
+// find calls found with the first place in each of the member's files that holds a text, but for a segment's spare.
 func (m *member) find(text string, found func(path string, at int)) {
 	paths, _ := filepath.Glob(filepath.Join(m.dir, "*"))
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
-		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			found(path, at)
+		start := disk.RecordsStart(data)
+		if at := bytes.Index(data[start:], []byte(text)); at >= 0 {
+			found(path, start+at)
 		}
 	}
 }
@@ -172,6 +173,7 @@ func TestASyncedRecordThatLooksTornIsDamageIfTheMarkSaysSo(t *testing.T) {
 			data, err := os.ReadFile(path)
 			require.NoError(t, err)
 			clear(data[at+1000:])
+			clear(data[4096:][:512]) // The copy of the last record, which would say where the log ends.
 			require.NoError(t, os.WriteFile(path, data, 0o600))
 		})
 		m.start()

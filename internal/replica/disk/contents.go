@@ -18,6 +18,8 @@ type segment struct {
 	after uint64
 	// restart means that the entries of earlier segments are void.
 	restart bool
+	// spare is not in the head: each of its sectors says where it lies.
+	spare spare
 }
 
 // run is the live entries of one record: a prefix of them, since later records
@@ -116,7 +118,7 @@ func (c *contents) compact(index uint64, keepBytes int) []*segment {
 		keep--
 	}
 	for ; keep > 0 && keepBytes > 0; keep-- {
-		keepBytes -= int(c.segments[keep].previousBytes)
+		keepBytes -= int(c.segments[keep].previousBytes - c.segments[keep-1].spare.to)
 	}
 	return c.dropSegments(max(keep, 0))
 }

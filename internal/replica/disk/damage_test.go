@@ -60,7 +60,7 @@ func TestDamageToAnUnsyncedLogIsNotATornTail(t *testing.T) {
 	}
 	reopen := func(harm func(data []byte)) (*Store, error) {
 		clone, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
-		harm(data)
+		harm(data[s.tail.spare.to:])
 		overwrite(t, clone, segmentName(1), data)
 		return Options{}.Open(clone, testDir)
 	}
@@ -72,35 +72,42 @@ func TestDamageToAnUnsyncedLogIsNotATornTail(t *testing.T) {
 	require.Len(t, readAll(t, torn), 10)
 }
 
-// lastSynced returns a log whose last record was synced just before a loss of power, and where that record lies.
-func lastSynced(t *testing.T, content []byte) (reopen func(harm func(record []byte)) (*Store, error), sizeBytes int) {
+// lastWritten returns a log whose last record was written just before a loss of power, and where
+// that record lies. If it was synced, its copy in the spare is damaged.
+func lastWritten(t *testing.T, content []byte, sync bool) (reopen func(harm func(record []byte)) (*Store, error), sizeBytes int) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs, Options{})
 	fill(t, s, 2)
 	from, e := s.tail.end, entryAt(3)
 	e.Data = content
-	require.NoError(t, s.Append([]byte("state"), []Entry{e}, true))
+	require.NoError(t, s.Append([]byte("state"), []Entry{e}, sync))
 	return func(harm func([]byte)) (*Store, error) {
 		clone, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
 		harm(data[from:s.tail.end])
+		for n := uint32(0); sync && n*pieceBytes < s.tail.end-from; n++ {
+			data[s.tail.spare.from+n*sectorBytes]++
+		}
 		overwrite(t, clone, segmentName(1), data)
 		return Options{}.Open(clone, testDir)
 	}, int(s.tail.end - from)
 }
 
 func TestNoFlippedBitInTheLastRecordPassesForATornWrite(t *testing.T) {
+	t.Parallel()
 	for _, content := range [][]byte{[]byte("a clearance"), make([]byte, 2*sectorBytes)} {
-		reopen, sizeBytes := lastSynced(t, content)
-		for bit := range 8 * sizeBytes {
-			_, err := reopen(func(record []byte) { record[bit/8] ^= 1 << (bit % 8) })
-			require.ErrorIs(t, err, ErrCorrupt, "bit %d", bit)
+		for _, sync := range []bool{true, false} {
+			reopen, sizeBytes := lastWritten(t, content, sync)
+			for bit := range 8 * sizeBytes {
+				_, err := reopen(func(record []byte) { record[bit/8] ^= 1 << (bit % 8) })
+				require.ErrorIs(t, err, ErrCorrupt, "bit %d", bit)
+			}
 		}
 	}
 }
 
-// A loss of power during the write leaves the same record. Only the start of the segment tells the two apart.
+// A loss of power during the write leaves the same record. Only the spare tells the two apart.
 func TestNoLostSectorOfTheLastRecordPassesForATornWrite(t *testing.T) {
-	reopen, sizeBytes := lastSynced(t, bytes.Repeat([]byte("a clearance"), 200))
+	reopen, sizeBytes := lastWritten(t, bytes.Repeat([]byte("a clearance"), 200), true)
 	for from := 0; from < sizeBytes; from += sectorBytes / 2 {
 		for _, to := range []int{min(from+2*sectorBytes, sizeBytes), sizeBytes} {
 			_, err := reopen(func(record []byte) { clear(record[from:to]) })

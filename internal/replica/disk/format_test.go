@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -30,4 +31,21 @@ func TestOpensFormat1(t *testing.T) {
 	got, err := io.ReadAll(body)
 	require.NoError(t, err)
 	require.Equal(t, []any{uint64(4), "meta", "body"}, []any{index, string(meta), string(got)})
+}
+
+// testdata/format3 was written by 280435f, and not closed. Never regenerate it.
+func TestOpensFormat3AndHeedsHowFarItWasSynced(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/format3")))
+	s, err := Options{}.Open(vfs.Default, dir)
+	require.NoError(t, err)
+	fill(t, s, 1)
+	require.Len(t, readAll(t, s), 13)
+	damaged, err := s.Scrub(unpaced)
+	require.NoError(t, errors.Join(err, s.Close(), os.Remove(s.path(segmentName(3)))))
+	require.Empty(t, damaged)
+
+	require.NoError(t, os.Truncate(s.path(segmentName(2)), sectorBytes))
+	_, err = Options{}.Open(vfs.Default, dir)
+	require.ErrorIs(t, err, ErrCorrupt)
 }

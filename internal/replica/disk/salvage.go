@@ -75,7 +75,7 @@ func (s *Store) readRemains() (*Remains, error) {
 		}
 		r.Head, r.State = nil, nil // Each segment begins by repeating them.
 		if len(l.data) >= segmentHeadBytes {
-			r.add(segmentData{l.data, le.Uint32(l.data[saltAt:])}, i == len(names)-1)
+			r.add(readSegment(l.data, le.Uint32(l.data[saltAt:])), i == len(names)-1)
 		}
 	}
 	return r, nil
@@ -83,7 +83,8 @@ func (s *Store) readRemains() (*Remains, error) {
 
 // add takes in one segment. Its head may be damaged: the records show whether its salt is right.
 func (r *Remains) add(d segmentData, newest bool) {
-	for offset := uint32(segmentHeadBytes); ; {
+	d.restore()
+	for offset := d.spare.to; ; {
 		rec, at, found := d.next(offset)
 		if !found || at != offset {
 			if newest && d.endsAt(offset) {

@@ -73,15 +73,15 @@ func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error
 	uncache(file, int64(endBytes))
 	// A pass is slow, so it holds one record at a time.
 	in := bufio.NewReaderSize(pacedReader{io.LimitReader(file, int64(endBytes)), pace}, min(int(endBytes), scrubStepBytes))
-	data := make([]byte, segmentHeadBytes)
+	data := make([]byte, seg.spare.to)
 	if err := checked.Fill(in, data); err != nil {
 		return err
 	}
-	if head, ok := decodeSegmentHead(data); !ok || *head != *seg {
-		return ErrCorrupt
+	if err := s.scrubFront(seg, file, data); err != nil {
+		return err
 	}
 	var scratch []Entry
-	for offset := uint32(segmentHeadBytes); offset < endBytes; {
+	for offset := seg.spare.to; offset < endBytes; {
 		data = data[:recordHeadBytes]
 		if err := checked.Fill(in, data); err != nil {
 			return err
@@ -95,19 +95,30 @@ func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error
 			return err
 		}
 		rec, ok := decodeRecord(data, offset, seg.salt, scratch)
-		if !ok && offset == segmentHeadBytes { // A sync may have been writing it.
-			s.appending.Lock()
-			_, err = file.ReadAt(data, segmentHeadBytes)
-			s.appending.Unlock()
-			if err != nil {
-				return err
-			}
-			rec, ok = decodeRecord(data, offset, seg.salt, scratch)
-		}
 		if !ok {
 			return ErrCorrupt
 		}
 		offset, scratch = offset+sizeBytes, rec.entries
+	}
+	return nil
+}
+
+// scrubFront checks what was read of a segment before its records.
+func (s *Store) scrubFront(seg *segment, file vfs.File, front []byte) error {
+	head, ok := decodeSegmentHead(front)
+	if !ok {
+		return ErrCorrupt
+	}
+	if !seg.spare.isSound(front, seg.salt) { // A sync may have been writing it.
+		s.appending.Lock()
+		_, err := file.ReadAt(front, 0)
+		s.appending.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	if head.spare = seg.spare; *head != *seg || !seg.spare.isSound(front, seg.salt) {
+		return ErrCorrupt
 	}
 	return nil
 }

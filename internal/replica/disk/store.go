@@ -1,8 +1,8 @@
 // Package disk keeps a replica's log, state and snapshot in one folder.
 //
 // The log is a run of segment files. Each Append is one checksummed record,
-// and is atomic in a crash. After each sync, the segment's first record notes how far
-// that reached. Otherwise bytes once written are never changed: a replaced suffix is overridden by a later
+// and is atomic in a crash. Each sync also puts a copy of its records in the segment's
+// spare (spare.go). Records once written are never changed: a replaced suffix is overridden by a later
 // record, and each Open starts a new segment that says where the last one
 // ends. The package starts no goroutine and reads no clock.
 //
@@ -80,9 +80,10 @@ func (o Options) withDefaults() Options {
 // the other methods are safe on any.
 type Store struct {
 	folder
-	options Options
-	lock    io.Closer // nil if read-only or closed
-	cutTail bool
+	options  Options
+	lock     io.Closer // nil if read-only or closed
+	cutTail  bool
+	restored restored // by Open
 
 	appending sync.Mutex // guards tail
 	tail      tail
@@ -154,7 +155,7 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := segmentReader{folder: s.folder}
+	reader := segmentReader{folder: s.folder, restored: s.restored}
 	defer reader.close()
 	var entries []Entry
 	for _, run := range runs {
@@ -189,7 +190,7 @@ func (s *Store) Outweighs(from uint64, sizeBytes int64) bool {
 // ReadBack returns entries that end at through, newest first, until it has more
 // than maxBytes. It leaves out those that it cannot read.
 func (s *Store) ReadBack(through uint64, maxBytes int) (entries []Entry) {
-	reader := segmentReader{folder: s.folder}
+	reader := segmentReader{folder: s.folder, restored: s.restored}
 	defer reader.close()
 	_, last := s.Bounds()
 	for through = min(through, last); maxBytes >= 0; {
@@ -219,8 +220,9 @@ func (s *Store) dropped(seg *segment) bool {
 // segmentReader reads records, keeping the latest file open.
 type segmentReader struct {
 	folder
-	number uint64
-	file   vfs.File
+	restored restored
+	number   uint64
+	file     vfs.File
 }
 
 func (r *segmentReader) read(run run) ([]Entry, error) {
@@ -237,6 +239,7 @@ func (r *segmentReader) read(run run) ([]Entry, error) {
 	if n, err := r.file.ReadAt(raw, int64(run.offset)); n < len(raw) && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	r.restored.cover(raw, run)
 	rec, ok := decodeRecord(raw, run.offset, run.segment.salt, nil)
 	if !ok || len(rec.entries) < run.count || rec.entries[0].Index != run.first {
 		return nil, r.damaged(name, run.offset)

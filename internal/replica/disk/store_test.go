@@ -51,6 +51,7 @@ func overwrite(t testing.TB, fs vfs.FS, name string, data []byte) {
 
 // In a closed store every flipped bit is reported, or is in bytes that hold nothing.
 func TestEveryFlippedBit(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs, Options{SegmentBytes: 300})
 	fill(t, s, 8)
@@ -92,7 +93,9 @@ func TestAfterACrashEvenTheLastAppendIsNotTakenForTorn(t *testing.T) {
 	fill(t, open(t, fs, Options{}), 5)
 	for index := range uint64(5) {
 		damaged, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
-		data[bytes.Index(data, entryAt(index+1).Data)]++
+		inRecord, inCopy := bytes.LastIndex(data, entryAt(index+1).Data), bytes.Index(data, entryAt(index+1).Data) // Only the last has a copy.
+		data[inRecord]++
+		data[inCopy]++
 		overwrite(t, damaged, segmentName(1), data)
 		_, err := Options{}.Open(damaged, testDir)
 		require.ErrorIs(t, err, ErrCorrupt)
@@ -233,18 +236,18 @@ func TestReadersAndSnapshotsBesideAppendsOnARealDisk(t *testing.T) {
 
 // FuzzSegment repairs the checksum, so that the fuzzer gets past it.
 func FuzzSegment(f *testing.F) {
-	entries := []Entry{entryAt(1), entryAt(2)}
-	f.Add(record{sizeBytes: uint32(recordBytes([]byte("s"), entries)), state: []byte("s"), entries: entries}.append(nil, segmentHeadBytes, 0))
+	entries, seg := []Entry{entryAt(1), entryAt(2)}, &segment{number: 1, spare: newSpare(1, false)}
+	f.Add(record{sizeBytes: uint32(recordBytes([]byte("s"), entries)), state: []byte("s"), entries: entries}.append(nil, seg.spare.to, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = slices.Clone(data)
 		for rest := data; len(rest) >= recordHeadBytes && le.Uint32(rest[8:]) >= 4 && holds(rest, le.Uint32(rest[8:])); {
-			le.PutUint32(rest[4:], uint32(segmentHeadBytes+len(data)-len(rest)))
+			le.PutUint32(rest[4:], seg.spare.to+uint32(len(data)-len(rest)))
 			le.PutUint32(rest, checked.Sum(0, rest[4:le.Uint32(rest[8:])]))
 			rest = rest[le.Uint32(rest[8:]):]
 		}
 		fs := vfs.NewMem()
 		require.NoError(t, fs.MkdirAll(testDir, 0o700))
-		overwrite(t, fs, segmentName(1), append((&segment{number: 1}).appendHead(nil), data...))
+		overwrite(t, fs, segmentName(1), append(seg.appendFront(nil, 0), data...))
 		s, err := Options{}.Open(fs, testDir)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)

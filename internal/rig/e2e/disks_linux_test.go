@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 // flipBit damages the largest segment of a log, at a share of the way through its records.
@@ -39,7 +40,8 @@ func flipBit(t *testing.T, dir string, share float64) {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
-	at := int(share * float64(len(largest)))
+	start := disk.RecordsStart(largest)
+	at := start + int(share*float64(len(largest)-start))
 	_, err = file.WriteAt([]byte{largest[at] ^ 8}, int64(at))
 	require.NoError(t, err)
 }
