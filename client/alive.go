@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 )
 
@@ -27,13 +26,6 @@ func (c *Client) whileAlive(ctx context.Context, at *node) (_ context.Context, s
 func (c *Client) answers(ctx context.Context, at *node, wait time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, at.url+"/healthz", nil)
-	if err != nil {
-		return false
-	}
-	// Streams have no limit on their connections, so this never waits behind the client's own calls.
-	if response, err := c.streams.RoundTrip(request); err == nil {
-		_ = response.Body.Close() // Its coming is all that counts.
-	}
+	c.probe(ctx, at)
 	return ctx.Err() == nil
 }

@@ -67,14 +67,22 @@ const KeyProofHeader = "Airpact-Key-Proof"
 // successful answer into out, which may be nil. A *[]byte receives the answer
 // undecoded, in the space that it already has, and an io.Writer in one Write.
 func (c *Client) Do(ctx context.Context, request Request, out any) error {
+	_, err := c.do(ctx, request, out)
+	return err
+}
+
+// do is Do, and also returns the node of the last attempt.
+func (c *Client) do(ctx context.Context, request Request, out any) (last *node, err error) {
 	request, body, err := c.prepare(ctx, request)
 	if err != nil {
-		return fmt.Errorf("client: encode the request: %w", err)
+		return nil, fmt.Errorf("client: encode the request: %w", err)
 	}
 	request.Path = c.inView(request.Path)
-	return c.retry(ctx, request, func(at *node) (int, error) {
+	err = c.retry(ctx, request, func(at *node) (int, error) {
+		last = at
 		return c.exchange(ctx, at, request, body, out)
 	})
+	return last, err
 }
 
 // encode returns the body as it is at a moment, and notes its encoding.
@@ -271,6 +279,7 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", at.url, err)
 	}
+	at.heard.Store(int64(time.Since(c.made)))
 	return response, nil
 }
 
@@ -278,6 +287,9 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 func (c *Client) exchange(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	defer c.leaveIfFrozen(ctx, at, leave)()
 	return c.ask(ctx, at, request, body, out)
 }
 

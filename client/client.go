@@ -92,6 +92,7 @@ type Client struct {
 	nodes         []*node
 	turn          *atomic.Uint64
 	basis         *basis
+	made          time.Time
 	// packs is set once a node has answered with a flight in the compact form.
 	packs *atomic.Bool
 }
@@ -107,7 +108,7 @@ func New(config Config) (*Client, error) {
 	if config.Transport == nil {
 		config.Transport, streams = config.transport(cmp.Or(config.ConnectionsPerNode, defaultConnectionsPerNode)), config.transport(0)
 	}
-	c := &Client{config: config, streams: streams, turn: new(atomic.Uint64), basis: new(basis), packs: new(atomic.Bool)}
+	c := &Client{config: config, made: time.Now(), streams: streams, turn: new(atomic.Uint64), basis: new(basis), packs: new(atomic.Bool)}
 	for _, address := range config.URLs {
 		if err := checkURL(address); err != nil {
 			return nil, err

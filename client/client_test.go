@@ -210,6 +210,9 @@ type fakeNode struct {
 }
 
 func (nodes fakeNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/healthz" { // None is frozen, so only their calls in progress tell them apart.
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
 	n := nodes[r.URL.Host]
 	n.calls.Add(1)
 	time.Sleep(n.takes)

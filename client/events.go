@@ -95,7 +95,9 @@ type Stream struct {
 	client  *Client
 	request Request
 	raw     bool
-	cursor  string
+	// urgent is set if it carries flags, which are worth a probe of its node four times a second.
+	urgent bool
+	cursor string
 	// standing is the last news of each flight that needs attention, by id. The present connection
 	// has not repeated those in unconfirmed, of which toRead are due to be read (see news.go).
 	standing, unconfirmed map[string]FlightNews
@@ -115,7 +117,7 @@ func (c *Client) Events(ctx context.Context, options EventOptions) (*Stream, err
 		query.Set("flights", "true")
 	}
 	s := &Stream{
-		ctx: ctx, client: c, raw: options.Raw, cursor: options.After, standing: map[string]FlightNews{}, unconfirmed: map[string]FlightNews{},
+		ctx: ctx, client: c, raw: options.Raw, urgent: options.Flights, cursor: options.After, standing: map[string]FlightNews{}, unconfirmed: map[string]FlightNews{},
 		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode(), takesCompact: options.Compact, isStream: true},
 	}
 	if err := s.connect(); err != nil {
@@ -162,6 +164,13 @@ func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer s.watchdog.Stop()
+	watched := ctx
+	if !s.urgent {
+		var connected context.CancelFunc
+		watched, connected = context.WithCancel(ctx)
+		defer connected()
+	}
+	s.client.leaveIfFrozen(watched, at, cancel)
 	s.request.lastEventID = s.cursor
 	response, err := s.client.open(ctx, at, s.request, nil) //nolint:bodyclose // hangUp or readAnswer closes it.
 	if err != nil {

@@ -5,7 +5,10 @@ package client
 import (
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/airpact/airpact/internal/base/balance"
 )
@@ -20,6 +23,9 @@ type node struct {
 	balance.Node
 	url     string
 	batches batches
+	// heard is how long after the client was made the node last answered. All calls share one of its probes (frozen.go).
+	heard  atomic.Int64
+	probes singleflight.Group
 }
 
 func (n *node) learnLoad(header http.Header) {

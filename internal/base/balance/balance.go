@@ -66,9 +66,12 @@ func (n *Node) Heard(load int, seated bool) {
 }
 
 // Failed notes an attempt that has to be repeated.
-func (n *Node) Failed() {
+func (n *Node) Failed() { n.Shun(shunFor) }
+
+// Shun has the node tried only after the others, for at least so long.
+func (n *Node) Shun(d time.Duration) {
 	n.seated.Store(false)
-	n.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
+	n.shunnedUntil.Store(max(n.shunnedUntil.Load(), time.Now().Add(d).UnixNano()))
 }
 
 // strain weighs the calls in progress by the square of the machine's spare time. It is

@@ -41,12 +41,12 @@ const (
 
 // The reasons for which a write is not proposed, beside those of packages replica and admission.
 var (
-	ErrNeedsBasis = errors.New("nothing has changed; send the request again with the Airpact-Basis of this answer")
+	ErrNeedsBasis = errors.New("nothing has changed; send the request again with the Idempotency-Key or the Airpact-Basis of this answer")
 	ErrTooLate    = errors.New("the request waited too long at this node; nothing was proposed, so try again")
 	ErrTooFast    = errors.New("this provider is writing as fast as the pool lets it; nothing has changed, so try again shortly")
 	ErrNoOrigin   = errors.New("a write is neither a request nor one of the node's duties, so its age is unknown")
 	ErrClosed     = errors.New("the client closed its side of the connection, as one does that has given up; " +
-		"nothing was proposed, so send the request again and keep the connection open, or send Airpact-Basis")
+		"nothing was proposed, so send the request again and keep the connection open, or send an Idempotency-Key")
 )
 
 // Log is the part of the index's replica that a Proposer uses.

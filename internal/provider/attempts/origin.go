@@ -101,6 +101,27 @@ func CallOf(ctx context.Context) (call string, repeats uint64) {
 	return "", 0
 }
 
+// Qualify adds to the name of a request's call, before anything has used that name.
+func Qualify(ctx context.Context, more string) {
+	if o, ok := ctx.Value(originKey{}).(*Origin); ok && o.Call != "" {
+		o.Call += "\x00" + more
+	}
+}
+
+// Beside returns the context for one of several writes that a request carries. Each is as old as the request.
+func Beside(ctx context.Context) context.Context {
+	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
+		return WithOrigin(ctx, *o)
+	}
+	return ctx
+}
+
+// AsksForBasis reports whether a context's request states the basis 0, on which no write lands.
+func AsksForBasis(ctx context.Context) bool {
+	o, ok := ctx.Value(originKey{}).(*Origin)
+	return ok && o.Stated && o.Basis == 0
+}
+
 // MayStillLand reports whether a context's request has proposed a command and had no result. A wait can end
 // long before the deadline, and the command stay on offer. Nothing is kept of the node's own work.
 func MayStillLand(ctx context.Context) bool {

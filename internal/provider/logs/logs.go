@@ -48,10 +48,21 @@ func (p *Pair) PoolReady() error { return fail.Explain(p.proposer.Ready()) }
 
 // Fresh returns once the local index shows all that was acknowledged before.
 func (p *Pair) Fresh(ctx context.Context) error {
+	if undos, ok := ctx.Value(freshKey{}).(int); ok && undos == p.log.Undos() {
+		return fail.Explain(admission.Of(ctx).Work())
+	}
 	if err := admission.Await(ctx, admission.Pool, p.log.Barrier); err != nil {
 		return fail.Unavailable(fail.ThePool, err)
 	}
 	return fail.Explain(admission.Of(ctx).Work())
+}
+
+type freshKey struct{}
+
+// FreshOnce is Fresh for all the calls that one request carries. In the context that it returns, Fresh
+// promises only what was acknowledged before FreshOnce, and so takes no barrier unless entries have been undone since.
+func (p *Pair) FreshOnce(ctx context.Context) (context.Context, error) {
+	return context.WithValue(ctx, freshKey{}, p.log.Undos()), p.Fresh(ctx)
 }
 
 // FreshBook is Fresh for the book.

@@ -152,11 +152,14 @@ func (s *street) act(ctx context.Context, p *place, random *mathrand.Rand) {
 		return
 	}
 	defer func() { <-h.busy }()
-	// One client in four states no basis. One in ten hangs up early, and half of those
+	// One client in four states no basis, and one has only a key. One in ten hangs up early, and half of those
 	// requests that state one arrive later. Most who get no verdict try again elsewhere.
-	plain, hasty, patience := random.IntN(4) == 0, random.IntN(10) == 0, time.Minute
+	kind := random.IntN(4)
+	plain, hasty, patience := kind == 0, random.IntN(10) == 0, time.Minute
 	if plain {
 		ctx = plainly(ctx)
+	} else if kind == 1 {
+		ctx = keyed(ctx)
 	}
 	if hasty {
 		patience = time.Duration(random.Int64N(int64(10 * time.Millisecond)))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/serve/api/apitest"
 )
 
 // roundTripper makes an http.RoundTripper of a function.
@@ -18,10 +19,16 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { retur
 type (
 	plainKey struct{}
 	lateKey  struct{}
+	keyedKey struct{}
 )
 
 // plainly makes requests as a client does that states no basis.
 func plainly(ctx context.Context) context.Context { return context.WithValue(ctx, plainKey{}, true) }
+
+// keyed makes requests as a client does that sends only an Idempotency-Key.
+func keyed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, keyedKey{}, new(apitest.Keys))
+}
 
 // late makes a request arrive so long after ctx has ended, on a connection that stays open.
 func late(ctx context.Context, by time.Duration) context.Context {
@@ -31,7 +38,10 @@ func late(ctx context.Context, by time.Duration) context.Context {
 // transit is the way from a client to a node.
 func transit(next http.RoundTripper) roundTripper {
 	return func(r *http.Request) (*http.Response, error) {
-		ctx := r.Context()
+		ctx, next := r.Context(), next
+		if keys, ok := ctx.Value(keyedKey{}).(*apitest.Keys); ok {
+			next = keys.Over(next)
+		}
 		if ctx.Value(plainKey{}) != nil {
 			r = r.Clone(ctx)
 			r.Header.Del(client.BasisHeader)

@@ -126,6 +126,13 @@ var skyFaults = []fault{
 		s.exchange("c", "POST", "/v1/reservations/r-hovering/positions", "", at, pick(s, http.StatusServiceUnavailable, ok), outside)
 		s.file(rivalAt(4, 0))
 	}},
+	{"a rival is cleared at a drone that was reported among others", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		at := object{"flight": "hovering", "point": []float64{0.0044, 45.0005}, "altitude_m": 15, "time": time.Now()}
+		result := pick(s, object{"status": http.StatusServiceUnavailable}, object{"status": ok, "conformance": outside})
+		s.exchange("a", "POST", "/v1/positions", "", object{"reports": []object{{"flight": "other"}, at}}, ok, object{"results": []object{{"status": 400}, result}})
+		s.file(rivalAt(4, 0))
+	}},
 	{"a rival is cleared at a drone that hovers before its plan begins", KeepsSky, func(s *script) {
 		s.launch(hovering.moved(hovering.token, cell{0, 5}))
 		s.report(0, outside, object{"status": pick(s, "ground", "airborne")})

@@ -84,6 +84,8 @@ func (r *Recorder) read(x Exchange) {
 	switch collection {
 	case "query":
 		r.recordQuery(&x)
+	case "positions":
+		r.recordReports(x)
 	case "route":
 		if x.Status == http.StatusOK {
 			r.recordRoute(&x)

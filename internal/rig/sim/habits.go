@@ -140,7 +140,22 @@ func (r *radio) send(ctx context.Context, at client.Position) {
 func (r *radio) deliver(ctx context.Context, at client.Position) (*client.PositionResult, error) {
 	i := slices.IndexFunc(r.operators, func(o *operator) bool { return o.ID == r.custodian })
 	if i < 0 || r.operators[i] == r.trip.home {
+		if r.flight.Reservation[len(r.flight.Reservation)-1]%2 == 0 { // Half of the drones, whatever their habit.
+			return r.deliverInBulk(ctx, at)
+		}
 		return r.trip.pilot.ReportPosition(ctx, r.trip.id, at)
 	}
 	return r.operators[i].second.ReportPositionWithPass(ctx, r.flight.Reservation, r.flight.Pass, at)
+}
+
+// deliverInBulk sends a report as a fleet's gateway does, behind one of a flight that was never filed.
+func (r *radio) deliverInBulk(ctx context.Context, at client.Position) (*client.PositionResult, error) {
+	results, err := r.trip.pilot.ReportPositions(ctx, []client.Report{{Flight: "never-filed", Position: at}, {Flight: r.trip.id, Position: at}})
+	if err != nil {
+		return nil, err
+	}
+	if own := results[1]; own.Error != nil {
+		return nil, &client.Error{Status: own.Status, Problem: *own.Error}
+	}
+	return results[1].Conformance, nil
 }

@@ -70,6 +70,8 @@ type Call struct {
 	// unclassified is set while the call may or may not be an emergency.
 	unclassified bool
 	bodyRead     bool
+	// onBody, if set, is shown the body before the handler is.
+	onBody func([]byte)
 	// lease is set on a Lasting route.
 	lease *lease
 	// stopWatching is set by takeOver.
@@ -149,6 +151,9 @@ func (c *Call) Body(use func(body []byte) error) error {
 	c.bodyRead = true
 	if err := c.work(body.Len()); err != nil {
 		return err
+	}
+	if c.onBody != nil {
+		c.onBody(body.Bytes())
 	}
 	return use(body.Bytes())
 }

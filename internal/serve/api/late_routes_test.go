@@ -187,6 +187,10 @@ var statedLateOrders = map[string]lateOrder{
 		require.NoError(t, errOf(c.Change(t.Context(), "f", flight.Token, plan(pad(1)))))
 	},
 	"a report, after a newer one": thenStrays(func(_ *client.Flight, at any) try { return send("POST", "/v1/flights/f/positions", at) }),
+	"one of many reports, after a newer one": thenStrays(func(_ *client.Flight, at any) try {
+		at.(map[string]any)["flight"] = "f"
+		return send("POST", "/v1/positions", map[string]any{"reports": []any{at}})
+	}),
 	"a report with a pass, after a newer one": thenStrays(func(f *client.Flight, at any) try {
 		return func(ctx context.Context, c *client.Client) error {
 			return send("POST", "/v1/reservations/"+f.Reservation+"/positions", at)(ctx, c.WithToken(f.Pass))
@@ -235,7 +239,9 @@ func TestTheOpenAPIFileGivesEveryWriteABasis(t *testing.T) {
 		if method, path, _ := strings.Cut(pattern, " "); route.Class != Read {
 			item := doc.Paths.Value(path)
 			parameters := slices.Concat(item.Parameters, item.GetOperation(method).Parameters)
-			require.NotNil(t, parameters.GetByInAndName("header", client.BasisHeader), pattern)
+			for _, header := range []string{client.KeyHeader, client.BasisHeader, client.CallHeader, client.RepeatsHeader} {
+				require.NotNil(t, parameters.GetByInAndName("header", header), pattern)
+			}
 		}
 	}
 }

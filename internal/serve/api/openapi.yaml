@@ -7,7 +7,7 @@ info:
     The HTTP interface of an Airpact node. Any node of your provider serves any call.
 
     Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
-    broken connection, repeat the same request, at any node, to learn its outcome.
+    broken connection, repeat the same request, at any node, to learn its outcome. Give each write an `Idempotency-Key`.
     Unknown fields and parameters are refused, and so are empty and repeated parameters.
     A later release may add members to answers, so ignore any that you do not know.
     A long answer carries `next`, which is sent back as `page`.
@@ -49,7 +49,7 @@ paths:
         whose place stays blocked until it reports from later. A plan that conflicts
         only in the past is granted with that part cut off.
         Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -66,7 +66,7 @@ paths:
       operationId: cancelFlight
       summary: Cancel a flight
       description: A drone that has reported from the air keeps a hazard for up to ten minutes, or until the flight is ended.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -77,7 +77,7 @@ paths:
       operationId: activateFlight
       summary: Activate a flight, which gives it a new token
       description: A flight that is flagged `undone` needs its present token in `If-Match`, or the answer is 409 `undone`.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -87,7 +87,7 @@ paths:
     post:
       operationId: endFlight
       summary: End a flight, and free the rest of its sky
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -98,7 +98,7 @@ paths:
       operationId: declare
       summary: Say that a flight in the air has left its plan, or is back inside it
       description: Each volume must lie within 2 km of the drone, plus 30 m for each second from its last report to the volume's start.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody: {$ref: "#/components/requestBodies/Declaration"}
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -115,7 +115,7 @@ paths:
     post:
       operationId: reportPosition
       summary: Report a position to the home provider
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       description: |
         A drone in the air keeps its place until it reports from later, or its flight is ended. The flight
         becomes nonconforming, with a hazard, if its plan ends or no report comes for 46 to 60 s.
@@ -124,6 +124,40 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Conformance"}
         "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/positions:
+    post:
+      operationId: reportPositions
+      summary: Report the positions of many of the caller's flights
+      description: Each report is judged, counted against the caller's limits and answered as if it were a request of its own, sent at the same moment.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [reports]
+              properties:
+                reports: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Report"}}
+      responses:
+        "200":
+          headers: &headers
+            X-Request-Id: {$ref: "#/components/headers/requestId"}
+            Idempotency-Key: {$ref: "#/components/headers/key"}
+            Airpact-Basis: {$ref: "#/components/headers/basis"}
+            Airpact-Seat: {$ref: "#/components/headers/seat"}
+            Airpact-Load: {$ref: "#/components/headers/load"}
+          description: A result for each report, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [results]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/ReportResult"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/check:
     parameters:
@@ -141,6 +175,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
         "200":
+          headers: *headers
           description: The plan is clear if `conflicts` is empty and no region is closed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Obstacles"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -166,6 +201,7 @@ paths:
                 route: {$ref: "#/components/schemas/Route"}
       responses:
         "200":
+          headers: *headers
           description: The volumes. Nothing is reserved.
           content:
             application/json:
@@ -216,19 +252,13 @@ paths:
                 page: {type: string}
       responses:
         "200":
+          headers: *headers
           description: Each reservation has only its volumes that overlap the area. Every page has the first page's cursor.
           content:
             application/vnd.airpact.compact:
               schema: {type: string, format: binary, description: "A page for each area, if the request is of this type or accepts it."}
             application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [cursor, reservations]
-                properties:
-                  cursor: {type: string, description: Send it as `Last-Event-ID` to follow on from this answer.}
-                  reservations: {$ref: "#/components/schemas/Reservations"}
-                  next: {type: string}
+              schema: {$ref: "#/components/schemas/QueryResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/history:
     post:
@@ -249,6 +279,7 @@ paths:
                 area: {$ref: "#/components/schemas/Area", description: It has no start or end.}
       responses:
         "200":
+          headers: *headers
           description: "`airpact history verify` checks it offline. docs/history.md describes the proof."
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -301,7 +332,7 @@ paths:
     put:
       operationId: putReservation
       summary: Commit with a key of your own (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       requestBody:
         required: true
         content:
@@ -322,7 +353,7 @@ paths:
     delete:
       operationId: deleteReservation
       summary: Remove a raw reservation (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
@@ -337,7 +368,7 @@ paths:
     post:
       operationId: reportPositionWithPass
       summary: Report a position at any provider
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       security: [pass: []]
       requestBody: {$ref: "#/components/requestBodies/Position"}
       responses:
@@ -351,6 +382,7 @@ paths:
       parameters: [$ref: "#/components/parameters/page"]
       responses:
         "200":
+          headers: *headers
           description: One page, in the order of the reservations' ids.
           content:
             application/json:
@@ -368,6 +400,7 @@ paths:
       summary: Follow the flights in custody, and their positions (a credential for custody)
       responses:
         "200":
+          headers: *headers
           description: >-
             Server-sent events, with no cursor. The first is `held`, whose `reservations` lists the ids of all that is in custody.
             The data of `custody` is a Reservation. `position` has a `reservation` (its id) and the fields of a Position.
@@ -379,7 +412,7 @@ paths:
     post:
       operationId: declareInCustody
       summary: Declare a flight in custody nonconforming or contingent (a credential for custody)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody: {$ref: "#/components/requestBodies/Declaration"}
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
@@ -390,7 +423,7 @@ paths:
     post:
       operationId: endWithSecret
       summary: End a flight at any provider
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       security: [pass: []]
       requestBody:
         required: true
@@ -411,7 +444,7 @@ paths:
     put:
       operationId: putRestriction
       summary: Publish or change a restriction (an authority's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
       requestBody:
         required: true
         content:
@@ -437,13 +470,14 @@ paths:
     delete:
       operationId: deleteRestriction
       summary: Lift a restriction
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
   /v1/restrictions/{id}/admits/{reservation}:
     parameters:
       - $ref: "#/components/parameters/uuid"
+      - $ref: "#/components/parameters/key"
       - $ref: "#/components/parameters/basis"
       - $ref: "#/components/parameters/call"
       - $ref: "#/components/parameters/repeats"
@@ -476,7 +510,7 @@ paths:
       description: |
         The file may have 64 MiB and 50,000 zones, and the answer may take more than 5 s. A file that cannot be read gets 400 and changes nothing.
         An import is all or nothing. It gets 412, and changes nothing, if the set has had a newer change since it began.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, additionalProperties: true}}}
@@ -486,7 +520,7 @@ paths:
     delete:
       operationId: liftGeozones
       summary: Lift every zone of a set
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       responses:
         "200": {$ref: "#/components/responses/Imported"}
         default: {$ref: "#/components/responses/Error"}
@@ -496,6 +530,7 @@ paths:
       summary: Read every region's standing terms
       responses:
         "200":
+          headers: *headers
           description: One entry for each provider.
           content:
             application/json:
@@ -509,12 +544,13 @@ paths:
     put:
       operationId: putTerms
       summary: Replace the terms of the provider's own region (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
       responses:
         "200":
+          headers: *headers
           description: The terms in force.
           content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -525,6 +561,7 @@ paths:
       parameters: [$ref: "#/components/parameters/page"]
       responses:
         "200":
+          headers: *headers
           description: One page, in the order of the ids.
           content:
             application/json:
@@ -541,7 +578,7 @@ paths:
     put:
       operationId: putSubscription
       summary: Create, change or renew a subscription
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody:
         required: true
         content:
@@ -566,7 +603,7 @@ paths:
     delete:
       operationId: deleteSubscription
       summary: Remove a subscription, if there is one
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -581,9 +618,8 @@ paths:
         - {name: after, in: query, description: "The same, for a client that cannot set the header.", schema: {type: string}}
       responses:
         "200":
+          headers: {<<: *headers, Airpact-Cursor: {$ref: "#/components/headers/cursor"}}
           description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews. If the request accepts `application/vnd.airpact.compact`, a Change's `reservation` is a string, as docs/compact.md describes.
-          headers:
-            Airpact-Cursor: {description: Where the stream starts., schema: {type: string}}
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/operators:
@@ -593,6 +629,7 @@ paths:
       parameters: [$ref: "#/components/parameters/page"]
       responses:
         "200":
+          headers: *headers
           description: One page, by name.
           content:
             application/json:
@@ -615,7 +652,7 @@ paths:
     put:
       operationId: setOperator
       summary: Replace an operator's limits, and suspend it or not (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody:
         required: true
         content:
@@ -632,7 +669,7 @@ paths:
     patch:
       operationId: changeOperator
       summary: Change only the settings that are given (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody:
         required: true
         content:
@@ -670,7 +707,7 @@ paths:
       operationId: cancelFlightOfReservation
       summary: Cancel any operator's flight (the provider's credential)
       description: A flight that may be in the air needs `If-Match`, and gets 428 without it.
-      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       responses:
         "200": {$ref: "#/components/responses/Ownership"}
         default: {$ref: "#/components/responses/Error"}
@@ -681,6 +718,7 @@ paths:
       parameters: [$ref: "#/components/parameters/page"]
       responses:
         "200":
+          headers: *headers
           description: One page.
           content:
             application/json:
@@ -695,7 +733,7 @@ paths:
     post:
       operationId: issueCredential
       summary: Issue an operator's credential (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       description: Each attempt issues another. One whose answer was lost is listed, and nobody holds its token.
       requestBody:
         required: true
@@ -714,6 +752,7 @@ paths:
                 expires: {$ref: "#/components/schemas/Time"}
       responses:
         "201":
+          headers: *headers
           description: The only answer that shows the token.
           content: {application/json: {schema: {$ref: "#/components/schemas/Credential"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -722,7 +761,7 @@ paths:
     delete:
       operationId: revokeCredential
       summary: Revoke a credential (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -731,7 +770,7 @@ paths:
     post:
       operationId: confirmCredential
       summary: Put back in force a credential that came from a backup (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -741,18 +780,20 @@ paths:
       summary: Read whose logins are taken (the provider's credential)
       responses:
         "200":
+          headers: *headers
           description: The settings.
           content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setLogins
       summary: Say whose logins are taken, at every node (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
       responses:
         "200":
+          headers: *headers
           description: The settings, with their defaults filled in.
           content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -760,7 +801,7 @@ paths:
     post:
       operationId: rotateCredential
       summary: Replace a built-in credential at every node
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       description: "`airpact rotate-credential` sends this. The provider's key signs it, so it needs no credential."
       security: []
       requestBody:
@@ -790,7 +831,7 @@ paths:
     post:
       operationId: amendCharter
       summary: Submit an amendment that a majority of providers have signed (the provider's credential)
-      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody: {$ref: "#/components/requestBodies/SignedChange"}
       responses:
         "200": {$ref: "#/components/responses/Charter"}
@@ -800,7 +841,7 @@ paths:
     post:
       operationId: updateCharter
       summary: Submit a provider's signed change of its own key and nodes (the provider's credential)
-      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody: {$ref: "#/components/requestBodies/SignedChange"}
       responses:
         "200": {$ref: "#/components/responses/Charter"}
@@ -812,6 +853,7 @@ paths:
       summary: Download the provider's book (the provider's credential)
       responses:
         "200":
+          headers: *headers
           description: It holds flight details, and is not encrypted.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
@@ -819,7 +861,7 @@ paths:
     post:
       operationId: restore
       summary: Fill a book that nobody has used from a backup, and open it (the provider's key)
-      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       security: []
       description: >-
         It needs `Airpact-Key-Proof`, and has no limit of size or time. It replaces every live flight's pass and end secret, and retires
@@ -830,6 +872,7 @@ paths:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
+          headers: *headers
           description: The book is open. `added` and `left_out` add up to the records of the backup.
           content:
             application/json:
@@ -852,6 +895,7 @@ paths:
       security: []
       responses:
         "200":
+          headers: *headers
           description: Always 200, ready or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
   /v1/evidence:
@@ -860,6 +904,7 @@ paths:
       summary: The signed proof behind this node's alarms (the provider's credential)
       responses:
         "200":
+          headers: *headers
           description: One entry for each alarm that has proof.
           content:
             application/json:
@@ -883,6 +928,7 @@ paths:
       security: []
       responses:
         "200":
+          headers: *headers
           description: This file.
           content: {application/yaml: {}}
   /healthz:
@@ -907,6 +953,7 @@ paths:
       security: []
       responses:
         "200":
+          headers: *headers
           description: The Prometheus text format.
           content: {text/plain: {}}
 components:
@@ -929,6 +976,14 @@ components:
         the answer is 503 `not_certified`, and nothing is proposed.
       schema: {$ref: "#/components/schemas/Assurance"}
     ifMatch: {name: If-Match, in: header, description: "The current token, in quotes, or * for any version.", schema: {type: string}}
+    key:
+      name: Idempotency-Key
+      in: header
+      description: |
+        A new random text of up to 255 bytes for each call. After 425 nothing has changed: send the request again at once
+        with that answer's `Idempotency-Key`, and keep that key for every later try. The call then never applies
+        twice, and no try lands after a later verdict on the same id. It is ignored beside `Airpact-Basis`.
+      schema: {type: string}
     basis:
       name: Airpact-Basis
       in: header
@@ -967,6 +1022,17 @@ components:
       in: query
       description: The `next` of a 409. The request then changes nothing, and answers 409 with the rest of the lists.
       schema: {type: string}
+  headers:
+    requestId: {description: "Names the request in the node's log and traces.", schema: {type: string}}
+    key: {description: "For a write that had one: the key for the call's next try.", schema: {type: string}}
+    basis: {description: "For a write that had a basis or a key: the basis for the next. Keep it as text or in 64 bits.", schema: {type: string}}
+    seat: {description: "1 if this node is its provider's seat, and so a trip nearer to the others.", schema: {type: integer}}
+    load: {description: "The percentage of the machine's processors in use, if that is 40 or more.", schema: {type: integer}}
+    etag: {description: "The token, in quotes, for `If-Match`.", schema: {type: string}}
+    cursor: {description: "Where the stream starts.", schema: {type: string}}
+    retryAfter: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
+    authenticate: {description: "`Bearer`, with 401.", schema: {type: string}}
+    allow: {description: "The path's methods, with 405.", schema: {type: string}}
   requestBodies:
     Plan:
       required: true
@@ -974,34 +1040,7 @@ components:
         application/vnd.airpact.compact:
           schema: {type: string, format: binary, description: "The volumes and then the other members, as docs/compact.md describes."}
         application/json:
-          schema:
-            type: object
-            oneOf:
-              - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
-              - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
-            additionalProperties: false
-            properties:
-              volumes: {$ref: "#/components/schemas/Volumes"}
-              route: {$ref: "#/components/schemas/Route"}
-              alternatives:
-                type: array
-                maxItems: 16
-                description: |
-                  More plans, the most wanted first. Of all the plans, the one that clears with the least delay is
-                  granted, and the earlier on a tie. Each further cruising height of a route counts as one.
-                items:
-                  type: object
-                  additionalProperties: false
-                  oneOf:
-                    - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
-                    - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
-                  properties:
-                    volumes: {$ref: "#/components/schemas/Volumes"}
-                    route: {$ref: "#/components/schemas/Route"}
-              priority: {type: integer, minimum: 0}
-              details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them."}
-              delay_up_to_s: {type: number, format: double, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
-              page: {type: string, description: The same as the parameter.}
+          schema: {$ref: "#/components/schemas/Plan"}
     Position:
       required: true
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
@@ -1009,19 +1048,14 @@ components:
       required: true
       content:
         application/json:
-          schema:
-            type: object
-            additionalProperties: false
-            required: [state]
-            properties:
-              state: {type: string, enum: [nonconforming, contingent, activated]}
-              volumes: {$ref: "#/components/schemas/Volumes"}
+          schema: {$ref: "#/components/schemas/Declaration"}
     SignedChange:
       required: true
       description: The file that `airpact charter` writes.
       content: {application/json: {schema: {type: object, additionalProperties: true}}}
   responses:
     Flights:
+      headers: *headers
       description: One page, in the order of the flights' ids.
       content:
         application/json:
@@ -1039,9 +1073,11 @@ components:
                   a restore. Any of them may be this operator's. Reading such a flight by its id puts it back in the list.
               next: {type: string}
     OperatorAnswer:
+      headers: *headers
       description: The operator.
       content: {application/json: {schema: {$ref: "#/components/schemas/Operator"}}}
     Ownership:
+      headers: {<<: *headers, ETag: {$ref: "#/components/headers/etag"}}
       description: The flight and its operator. Both names are empty if the book has lost them.
       content:
         application/json:
@@ -1053,12 +1089,15 @@ components:
               operator: {type: string}
               flight: {$ref: "#/components/schemas/Flight"}
     Flight:
+      headers: {<<: *headers, ETag: {$ref: "#/components/headers/etag"}}
       description: The flight. A request that accepts the compact encoding may get that, as docs/compact.md describes.
       content: {application/json: {schema: {$ref: "#/components/schemas/Flight"}}}
     Reservation:
+      headers: {<<: *headers, ETag: {$ref: "#/components/headers/etag"}}
       description: The entry of the index.
       content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
     Imported:
+      headers: *headers
       description: Every zone of the file, and every zone that was lifted, by name.
       content:
         application/json:
@@ -1080,6 +1119,7 @@ components:
                     change: {type: string, enum: [added, changed, unchanged, lifted, skipped]}
                     notes: {type: array, items: {type: string}, description: "Why it was skipped, or why more is closed than the file says."}
     Timeline:
+      headers: *headers
       description: One page of steps, oldest first.
       content:
         application/json:
@@ -1106,6 +1146,7 @@ components:
                     volumes: {$ref: "#/components/schemas/Volumes"}
                     flag: {$ref: "#/components/schemas/Flag"}
     Receipt:
+      headers: *headers
       description: Proof that a majority of providers recorded the reservation. `airpact receipt verify` checks it offline.
       content:
         application/json:
@@ -1135,32 +1176,29 @@ components:
                     at: {type: string, format: date-time, description: The pool time at which the node saw it in force.}
                     signature: {type: string, format: byte}
     Subscription:
+      headers: *headers
       description: The subscription.
       content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
     Charter:
+      headers: *headers
       description: The charter in force.
       content: {application/json: {schema: {$ref: "#/components/schemas/Charter"}}}
     Position:
+      headers: *headers
       description: The position.
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
     Conformance:
+      headers: *headers
       description: Whether the position is inside the flight's volumes at its time, or the drone is on the ground, and how the flight stands.
       content:
         application/json:
-          schema:
-            type: object
-            additionalProperties: false
-            required: [conforming, state, custodian]
-            properties:
-              conforming: {type: boolean}
-              doubt: {type: string, description: Why the report has left the drone's earlier place blocked.}
-              token: {type: string, description: "The flight's, after a report with give_back, which may change it."}
-              state: {$ref: "#/components/schemas/State"}
-              custodian: {type: string}
+          schema: {$ref: "#/components/schemas/Conformance"}
     Empty:
+      headers: *headers
       description: Done.
       content: {application/json: {schema: {type: object, additionalProperties: true}}}
     Refusal:
+      headers: *headers
       description: Refused. A flight's old plan stays in force.
       content:
         application/json:
@@ -1169,15 +1207,14 @@ components:
               - $ref: "#/components/schemas/Obstacles"
               - {required: [error], properties: {error: {$ref: "#/components/schemas/Problem"}}}
     Error:
+      headers: {<<: *headers, Retry-After: {$ref: "#/components/headers/retryAfter"}, WWW-Authenticate: {$ref: "#/components/headers/authenticate"}, Allow: {$ref: "#/components/headers/allow"}}
       description: |
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
         409: not now, or not in this state; only it has `conflicts` and `missed`.
-        410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
+        410: closed. 412, 428: an old token; none. 425: send it again with the answer's `Idempotency-Key` or `Airpact-Basis`.
         429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
         503: no majority, `not_certified`, or the request waited too long. 504: `outcome_unknown`, or
         `passes_pending` if a revocation or rotation is in force but old passes may still work. Repeat either.
-      headers:
-        Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
         application/json:
           schema:
@@ -1443,7 +1480,7 @@ components:
       additionalProperties: false
       description: Where a drone was, and when.
       required: [point, altitude_m, time]
-      properties:
+      properties: &position
         point: {$ref: "#/components/schemas/Point"}
         altitude_m: {type: number, format: double}
         time: {$ref: "#/components/schemas/Time"}
@@ -1458,6 +1495,75 @@ components:
         accuracy_m: {type: number, format: double, minimum: 0, maximum: 20000, description: How far the drone may be from `point`.}
         give_back: {type: boolean, description: "In a report to the flight's home, frees the volumes that are behind the drone."}
         time_margin_s: {type: number, format: double, minimum: 2, description: "With give_back, the volumes ahead allow the drone to be only this early or late from here on."}
+    Plan:
+      type: object
+      oneOf:
+        - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
+        - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
+      additionalProperties: false
+      properties:
+        volumes: {$ref: "#/components/schemas/Volumes"}
+        route: {$ref: "#/components/schemas/Route"}
+        alternatives:
+          type: array
+          maxItems: 16
+          description: |
+            More plans, the most wanted first. Of all the plans, the one that clears with the least delay is
+            granted, and the earlier on a tie. Each further cruising height of a route counts as one.
+          items:
+            type: object
+            additionalProperties: false
+            oneOf:
+              - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
+              - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
+            properties:
+              volumes: {$ref: "#/components/schemas/Volumes"}
+              route: {$ref: "#/components/schemas/Route"}
+        priority: {type: integer, minimum: 0}
+        details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them."}
+        delay_up_to_s: {type: number, format: double, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
+        page: {type: string, description: The same as the parameter.}
+    Declaration:
+      type: object
+      additionalProperties: false
+      required: [state]
+      properties:
+        state: {type: string, enum: [nonconforming, contingent, activated]}
+        volumes: {$ref: "#/components/schemas/Volumes"}
+    Conformance:
+      type: object
+      additionalProperties: false
+      required: [conforming, state, custodian]
+      properties:
+        conforming: {type: boolean}
+        doubt: {type: string, description: Why the report has left the drone's earlier place blocked.}
+        token: {type: string, description: "The flight's, after a report with give_back, which may change it."}
+        state: {$ref: "#/components/schemas/State"}
+        custodian: {type: string}
+    QueryResult:
+      type: object
+      additionalProperties: false
+      required: [cursor, reservations]
+      properties:
+        cursor: {type: string, description: Send it as `Last-Event-ID` to follow on from this answer.}
+        reservations: {$ref: "#/components/schemas/Reservations"}
+        next: {type: string}
+    Report:
+      type: object
+      additionalProperties: false
+      description: A position of one of the caller's flights.
+      required: [flight, point, altitude_m, time]
+      properties:
+        flight: {type: string}
+        <<: *position
+    ReportResult:
+      type: object
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: {type: integer, description: "What the report would have got alone. With 200 there is `conformance`, and otherwise `error`."}
+        conformance: {$ref: "#/components/schemas/Conformance"}
+        error: {$ref: "#/components/schemas/Problem"}
     Problem:
       type: object
       additionalProperties: false

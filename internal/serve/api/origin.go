@@ -35,11 +35,14 @@ func (c *Call) handle(ctx context.Context) error {
 	if c.route.Class == Read {
 		return c.route.Serve(ctx, c)
 	}
-	origin, err := c.origin()
+	origin, key, err := c.origin()
 	if err != nil {
 		return err
 	}
 	ctx = attempts.WithOrigin(ctx, origin)
+	if c.isKeyed() {
+		c.tellApart(ctx)
+	}
 	if c.route.Lasting { // Its work outlives ctx.
 		c.Request = c.Request.WithContext(attempts.WithOriginOf(c.Request.Context(), ctx))
 	}
@@ -49,7 +52,11 @@ func (c *Call) handle(ctx context.Context) error {
 		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
 		config := &c.server.config
 		if away := config.IndexLog.Available(); away == nil {
-			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(attempts.Newest(ctx, config.Index, config.IndexLog)), 10)}
+			newest := attempts.Newest(ctx, config.Index, config.IndexLog)
+			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(newest), 10)}
+			if c.isKeyed() {
+				c.Writer.Header()[client.KeyHeader] = []string{key.renewed(newest)}
+			}
 		} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
 			err = provider.Explain(away)
 		}
@@ -94,38 +101,65 @@ func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
 }
 
 // origin says how old a write is: by the basis in its header, or else by its socket.
-func (c *Call) origin() (attempts.Origin, error) {
+func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 	conn, _ := c.Request.Context().Value(connKey{}).(net.Conn)
-	origin := attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
+	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
 	if waited := c.Request.Header[client.WaitedHeader]; len(waited) > 0 {
 		ms, err := strconv.ParseUint(waited[0], 10, 32)
 		if err != nil {
-			return origin, invalid(client.WaitedHeader, "must be the whole milliseconds since the call's first try")
+			return origin, key, invalid(client.WaitedHeader, "must be the whole milliseconds since the call's first try")
 		}
 		origin.FirstTried = time.Now().Add(-silentFor(conn) - time.Duration(ms)*time.Millisecond)
 	}
-	stated := c.Request.Header[client.BasisHeader]
-	if len(stated) == 0 || c.route.Basisless && !origin.Relayed || c.route.ZeroIsPlain && stated[0] == "0" && c.Request.Header.Get(client.CallHeader) == "" {
+	switch {
+	case c.isKeyed():
+		key, err = parseKey(c.Request.Header.Get(client.KeyHeader))
+	case c.statesBasis():
+		key, err = keyOfParts(c.Request.Header)
+	default:
 		origin.Arrived = time.Now().Add(-silentFor(conn))
-		return origin, nil
-	}
-	basis, err := strconv.ParseUint(stated[0], 10, 64)
-	if err != nil {
-		return origin, invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
+		return origin, key, nil
 	}
 	if !origin.Relayed { // Its basis dates it, so a client that has only finished sending is served (RFC 9112, 9.6).
 		origin.HungUp = nil
 	}
-	origin.State(attempts.Basis(basis), c.server.config.Index, c.server.config.IndexLog)
-	if name := c.Request.Header[client.CallHeader]; len(name) > 0 && name[0] != "" {
-		origin.Call = strings.Join([]string{c.Caller.Operator, c.Request.Method, c.Request.URL.Path, name[0]}, "\x00")
+	origin.State(key.basis, c.server.config.Index, c.server.config.IndexLog)
+	if key.name != "" {
+		origin.Call = strings.Join([]string{c.Caller.Operator, c.Request.Method, c.Request.URL.Path, key.name}, "\x00")
 	}
-	if repeats := c.Request.Header[client.RepeatsHeader]; len(repeats) > 0 {
-		basis, err = strconv.ParseUint(repeats[0], 10, 64)
-		origin.Repeats = max(attempts.Basis(basis).Seq(), min(basis, 1)) // One of an earlier release is older than any.
-		if err != nil || origin.Call == "" {
-			return origin, invalid(client.RepeatsHeader, "must be the basis of an earlier try, and goes with "+client.CallHeader)
+	origin.Repeats = max(key.first.Seq(), min(uint64(key.first), 1)) // One of an earlier release is older than any.
+	return origin, key, err
+}
+
+// isKeyed reports whether a write is dated by its Idempotency-Key.
+func (c *Call) isKeyed() bool {
+	return len(c.Request.Header[client.KeyHeader]) > 0 && len(c.Request.Header[client.BasisHeader]) == 0 && !c.route.Basisless
+}
+
+func (c *Call) statesBasis() bool {
+	switch stated := c.Request.Header[client.BasisHeader]; {
+	case len(stated) == 0:
+		return false
+	case c.route.Basisless:
+		return IsRelayed(c.Request.Context())
+	case c.route.ZeroIsPlain && stated[0] == "0":
+		return c.Request.Header.Get(client.CallHeader) != ""
+	}
+	return true
+}
+
+// keyOfParts reads the three headers of a client that keeps a basis from one call to the next.
+func keyOfParts(header http.Header) (callKey, error) {
+	basis, err := strconv.ParseUint(header.Get(client.BasisHeader), 10, 64)
+	if err != nil {
+		return callKey{}, invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
+	}
+	key := callKey{name: header.Get(client.CallHeader), basis: attempts.Basis(basis)}
+	if repeats := header[client.RepeatsHeader]; len(repeats) > 0 {
+		first, err := strconv.ParseUint(repeats[0], 10, 64)
+		if key.first = attempts.Basis(first); err != nil || key.name == "" {
+			return key, invalid(client.RepeatsHeader, "must be the basis of an earlier try, and goes with "+client.CallHeader)
 		}
 	}
-	return origin, nil
+	return key, nil
 }

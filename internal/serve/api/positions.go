@@ -36,16 +36,9 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 
 const passBodyBytes = 4 << 10
 
-func (c *Call) answerTracking(tracking provider.Tracking, withToken bool, err error) error {
-	if err != nil {
-		return err
-	}
+func resultOf(tracking provider.Tracking) *client.PositionResult {
 	e := tracking.Entry
-	result := client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian, Doubt: tracking.Doubt}
-	if withToken {
-		result.Token = e.Token.String()
-	}
-	return c.JSON(http.StatusOK, result)
+	return &client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian, Doubt: tracking.Doubt}
 }
 
 func (c *Call) answerPosition(at provider.Position, err error) error {
@@ -56,16 +49,36 @@ func (c *Call) answerPosition(at provider.Position, err error) error {
 }
 
 func (s *Server) reportPosition(ctx context.Context, c *Call) error {
-	at, in, err := c.readPosition()
+	var in positionInput
+	if err := c.Decode(&in); err != nil {
+		return err
+	}
+	result, err := c.takeReport(ctx, c.id(), &in)
 	if err != nil {
 		return err
 	}
-	if in.GiveBack {
-		tracking, err := s.provider.GiveBack(ctx, c.Caller, c.id(), at, int64(in.TimeMarginS.value*1e6))
-		return c.answerTracking(tracking, true, err)
+	return c.JSON(http.StatusOK, result)
+}
+
+// takeReport takes a position of one of the caller's flights.
+func (c *Call) takeReport(ctx context.Context, flight string, in *positionInput) (*client.PositionResult, error) {
+	var tracking provider.Tracking
+	at, err := in.position(c.server.config.Terrain)
+	switch {
+	case err != nil:
+	case in.GiveBack:
+		tracking, err = c.server.provider.GiveBack(ctx, c.Caller, flight, at, int64(in.TimeMarginS.value*1e6))
+	default:
+		tracking, err = c.server.provider.Report(ctx, c.Caller, flight, at)
 	}
-	tracking, err := s.provider.Report(ctx, c.Caller, c.id(), at)
-	return c.answerTracking(tracking, false, err)
+	if err != nil {
+		return nil, err
+	}
+	result := resultOf(tracking)
+	if in.GiveBack {
+		result.Token = tracking.Entry.Token.String()
+	}
+	return result, nil
 }
 
 func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {
@@ -77,7 +90,10 @@ func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error
 		return invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
 	}
 	tracking, err := s.provider.ReportWithPass(ctx, id, c.Bearer(), at)
-	return c.answerTracking(tracking, false, err)
+	if err != nil {
+		return err
+	}
+	return c.JSON(http.StatusOK, resultOf(tracking))
 }
 
 func (s *Server) getPosition(ctx context.Context, c *Call) error {

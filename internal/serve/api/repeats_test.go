@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -16,10 +17,14 @@ import (
 )
 
 // deaf loses the first verdict that a client would have heard, and calls meanwhile before the client learns of that.
-type deaf struct{ meanwhile func() }
+type deaf struct {
+	meanwhile func()
+	// next is nil for the default.
+	next http.RoundTripper
+}
 
 func (d *deaf) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(r)
+	response, err := cmp.Or(d.next, http.DefaultTransport).RoundTrip(r)
 	if err != nil || response.StatusCode == http.StatusTooEarly || r.Method == http.MethodGet || d.meanwhile == nil {
 		return response, err
 	}
@@ -41,6 +46,10 @@ func deafClient(t *testing.T) (near *testNode, c *client.Client, link *deaf) {
 }
 
 func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
+	eachReversal(t, nil)
+}
+
+func eachReversal(t *testing.T, transport http.RoundTripper) {
 	replan := func(number int) try {
 		return func(ctx context.Context, c *client.Client) error {
 			flight, err := c.Flight(ctx, "g")
@@ -75,6 +84,7 @@ func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			near, caller, link := deafClient(t)
+			link.next = transport
 			takeOff(t, near.owner)
 			for _, step := range c.before {
 				require.NoError(t, step(t.Context(), near.owner))

@@ -39,17 +39,22 @@ func (c *Call) readPosition() (at provider.Position, in positionInput, err error
 	if err := c.Decode(&in); err != nil {
 		return at, in, err
 	}
+	at, err = in.position(c.server.config.Terrain)
+	return at, in, err
+}
+
+func (in *positionInput) position(terrain *heights.Terrain) (at provider.Position, err error) {
 	if err := in.check(); err != nil {
-		return at, in, err
+		return at, err
 	}
 	at = provider.Position{
 		Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us, OnGround: in.Status == client.StatusGround,
 		SpeedMS: in.SpeedMS.measure(), TrackDeg: in.TrackDeg.measure(), AccuracyM: in.AccuracyM.measure(),
 	}
 	if in.Datum != nil {
-		err = placeOnEllipsoid(&at, in.Datum.site(c.server.config.Terrain))
+		err = placeOnEllipsoid(&at, in.Datum.site(terrain))
 	}
-	return at, in, err
+	return at, err
 }
 
 func (in *positionInput) check() error {

@@ -2,11 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,6 +49,9 @@ func (h heldToSpec) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := http.DefaultTransport.RoundTrip(r)
 	_, router := spec()
 	route, parameters, unrouted := router.FindRoute(r)
+	if err == nil && unrouted == nil {
+		h.checkHeaders(route, r, response)
+	}
 	if err != nil || unrouted != nil || !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		return response, err
 	}
@@ -64,6 +70,17 @@ func (h heldToSpec) RoundTrip(r *http.Request) (*http.Response, error) {
 		assert.NoError(h.t, openapi3filter.ValidateResponse(r.Context(), output.SetBodyBytes(body)))
 	}
 	return response, err
+}
+
+// checkHeaders demands that the file declares every header but those of HTTP's own plumbing.
+func (h heldToSpec) checkHeaders(route *routers.Route, r *http.Request, response *http.Response) {
+	declared := []string{"Cache-Control", "Connection", "Content-Length", "Content-Type", "Date", "X-Content-Type-Options", "Vary", "X-Accel-Buffering"}
+	if answer := cmp.Or(route.Operation.Responses.Status(response.StatusCode), route.Operation.Responses.Default()); answer != nil {
+		for name := range answer.Value.Headers {
+			declared = append(declared, http.CanonicalHeaderKey(name))
+		}
+	}
+	assert.Subset(h.t, declared, slices.Collect(maps.Keys(response.Header)), "the answer to %s %s", r.Method, r.URL.Path)
 }
 
 // testNode is a node's HTTP server, with a client for each of its credentials.

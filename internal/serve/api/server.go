@@ -318,9 +318,13 @@ func (c *Call) admit(ctx context.Context) error {
 	if err := c.useBook(ctx); err != nil {
 		return err
 	}
+	return c.Enter(c.counted(), c.route.Prioritised && c.Caller.MaxPriority > 0)
+}
+
+// counted returns the caller whom the call counts against.
+func (c *Call) counted() admission.Caller {
 	limits := c.Caller.Limits
-	caller := admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}
-	return c.Enter(caller, c.route.Prioritised && c.Caller.MaxPriority > 0)
+	return admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+)
+
+// freezing is a provider whose first node to be called freezes at some moment.
+type freezing struct {
+	at              time.Time
+	roundTrip, work time.Duration
+	first           atomic.Value
+	calls, probes   atomic.Int32
+}
+
+func (f *freezing) RoundTrip(r *http.Request) (*http.Response, error) {
+	takes := f.roundTrip
+	if r.URL.Path == "/healthz" {
+		f.probes.Add(1)
+	} else if f.calls.Add(1); f.first.CompareAndSwap(nil, r.URL.Host) || f.first.Load() == r.URL.Host {
+		takes += f.work
+	}
+	isFirst := f.first.Load() == r.URL.Host
+	if isFirst && !time.Now().Add(takes).Before(f.at) {
+		takes = time.Hour
+	}
+	select {
+	case <-r.Context().Done():
+		return nil, context.Cause(r.Context())
+	case <-time.After(takes):
+	}
+	body := io.NopCloser(strings.NewReader("{}"))
+	if r.URL.Path == "/v1/events" && isFirst {
+		silent, _ := io.Pipe()
+		context.AfterFunc(r.Context(), func() { _ = silent.Close() })
+		body = silent
+	} else if r.URL.Path == "/v1/events" {
+		body = io.NopCloser(strings.NewReader("event: flight\ndata: {}\n\n"))
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func (f *freezing) client(t *testing.T) *client.Client {
+	c, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: f})
+	require.NoError(t, err)
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // A probe may outlast its call.
+	return c
+}
+
+func TestAFrozenNodeIsLeftWithinASecond(t *testing.T) {
+	for after := time.Duration(0); after < 2*time.Second; after += 70 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &freezing{at: time.Now().Add(after), roundTrip: 30 * time.Millisecond, work: 4 * time.Second}
+			c := nodes.client(t)
+			for range 3 { // Later calls keep away from it.
+				_, err := c.End(t.Context(), "f")
+				require.NoError(t, err)
+			}
+			require.Less(t, time.Since(nodes.at), time.Second)
+		})
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &freezing{at: time.Now().Add(after), roundTrip: 30 * time.Millisecond}
+			stream, err := nodes.client(t).Events(t.Context(), client.EventOptions{Flights: true})
+			require.NoError(t, err)
+			defer stream.Close()
+			_, err = stream.Next()
+			require.NoError(t, err)
+			require.Less(t, time.Since(nodes.at), time.Second)
+		})
+	}
+}
+
+func TestABusyNodeIsNotLeftHoweverSlowTheLink(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 200 * time.Millisecond, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &freezing{at: time.Now().Add(time.Hour), roundTrip: roundTrip, work: 4 * time.Second}
+			c := nodes.client(t)
+			var calls sync.WaitGroup
+			for range 100 {
+				calls.Go(func() {
+					_, err := c.End(t.Context(), "f")
+					assert.NoError(t, err)
+				})
+			}
+			calls.Wait()
+			require.EqualValues(t, 100, nodes.calls.Load())
+			if roundTrip > 0 {
+				require.Less(t, nodes.probes.Load(), int32(60), "the calls share their probes")
+			}
+		})
+	}
+}

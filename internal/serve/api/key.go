@@ -1,0 +1,61 @@
+package api
+
+// This file lets one header, Idempotency-Key, stand for a write's basis, its call's name and its first basis.
+//
+// A random key cannot say how old a try is. Say that a proxy holds up a filing, and its client gives up and
+// cancels the flight. The filing then arrives with a key that no node has seen, just as a new call would.
+// So a try with a key of the client's own making never lands. Its 425 gives the key back with a basis in it,
+// and only a client that still waits can send that. See journal/idempotency-key.md.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
+)
+
+const maxKeyBytes = 255
+
+var datedKey = regexp.MustCompile(`^airpact:([0-9]{1,19}):([0-9]{1,19}):(.+)$`)
+
+// callKey is what a write says of its call, in one header or in three.
+type callKey struct {
+	// name is the client's random text, or "".
+	name string
+	// basis is this try's. No try with a basis below first can have taken effect, and none at all if first is 0.
+	basis, first attempts.Basis
+}
+
+func parseKey(text string) (callKey, error) {
+	key := callKey{name: text}
+	if parts := datedKey.FindStringSubmatch(text); parts != nil {
+		first, _ := strconv.ParseUint(parts[1], 10, 64) // Any 19 digits fit.
+		basis, _ := strconv.ParseUint(parts[2], 10, 64)
+		key = callKey{name: parts[3], basis: attempts.Basis(basis), first: attempts.Basis(first)}
+	}
+	if key.name == "" || len(key.name) > maxKeyBytes {
+		return key, invalid(client.KeyHeader, fmt.Sprintf("must be a random text of 1 to %d bytes, or the value from an earlier answer", maxKeyBytes))
+	}
+	return key, nil
+}
+
+// renewed returns the key for the call's next try. A node cannot tell whether a try with
+// this key has gone unanswered, so each try counts as a repeat of the first that had a basis.
+func (k callKey) renewed(newest attempts.Basis) string {
+	return fmt.Sprintf("airpact:%d:%d:%s", cmp.Or(k.first, newest), newest, k.name)
+}
+
+// tellApart makes a request's body a part of its call's name. A client that uses
+// one key for two different requests would otherwise be told that the second was done.
+func (c *Call) tellApart(ctx context.Context) {
+	attempts.Qualify(ctx, c.Request.URL.RawQuery+"\x00"+c.ifMatch())
+	c.onBody = func(body []byte) {
+		sum := sha256.Sum256(body)
+		attempts.Qualify(ctx, string(sum[:]))
+	}
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/serve/api/apitest"
+)
+
+// dated sends each write with the key that a 425 would have given it.
+type dated struct{}
+
+func (dated) RoundTrip(r *http.Request) (*http.Response, error) {
+	if name := r.Header.Get(client.CallHeader); name != "" {
+		basis, _ := strconv.ParseUint(r.Header.Get(client.BasisHeader), 10, 64)
+		r.Header.Set(client.KeyHeader, callKey{name: name}.renewed(attempts.Basis(basis)))
+		r.Header.Del(client.BasisHeader)
+		r.Header.Del(client.CallHeader)
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestALateTryWithAKeyNeverLands(t *testing.T) {
+	t.Run("the client's own", func(t *testing.T) {
+		eachLateOrder(t, new(apitest.Keys).Over(heldToSpec{t}), func(*delayer) {}, (*delayer).deliver)
+	})
+	t.Run("a node's", func(t *testing.T) { eachLateOrder(t, dated{}, func(*delayer) {}, (*delayer).deliver) })
+}
+
+func TestARepeatWithAKeyDoesNotUndoWhatAColleagueDid(t *testing.T) {
+	eachReversal(t, new(apitest.Keys).Over(http.DefaultTransport))
+}
+
+// direct returns a node on simulated time, and a function that hands it a request.
+func direct(t *testing.T) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
+	n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+	server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+	return n, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder {
+		text, err := json.Marshal(body)
+		require.NoError(t, err)
+		r, w := httptest.NewRequest(method, path, bytes.NewReader(text)), httptest.NewRecorder()
+		r.Header = header.Clone()
+		r.Header.Add("Authorization", "Bearer "+n.Credentials.Operator) // The first counts.
+		server.ServeHTTP(w, r)
+		return w
+	}
+}
+
+func fromNow(number int) client.FlightRequest {
+	volume := pad(number)
+	volume.Start, volume.End = time.Now(), time.Now().Add(time.Hour)
+	return plan(volume)
+}
+
+func TestAWriteWithAKeyTakesOneCommandAndIsNeverHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, do := direct(t)
+		write := func(status int, method string, header http.Header, body any) string {
+			began, seq := time.Now(), n.Index.Seq()
+			header.Set(client.KeyHeader, "used for every call")
+			first := do(method, "/v1/flights/f", header, body)
+			require.Equal(t, []any{425, seq}, []any{first.Code, n.Index.Seq()})
+			header.Set(client.KeyHeader, first.Header().Get(client.KeyHeader))
+			second := do(method, "/v1/flights/f", header, body)
+			require.Equal(t, []any{status, seq + 1, began}, []any{second.Code, n.Index.Seq(), time.Now()}, second.Body.String())
+			return second.Header().Get("ETag")
+		}
+		write(404, "DELETE", http.Header{}, nil)
+		write(201, "PUT", http.Header{}, fromNow(0)) // With no key, this waits a second.
+		anyVersion := http.Header{"If-Match": {"*"}}
+		require.NotEqual(t, write(200, "PUT", anyVersion, fromNow(1)), write(200, "PUT", anyVersion, fromNow(2)), "another body is another call")
+		for _, key := range []string{"", strings.Repeat("k", 256)} {
+			require.Equal(t, 400, do("DELETE", "/v1/flights/f", http.Header{client.KeyHeader: {key}}, nil).Code)
+		}
+	})
+}
