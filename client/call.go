@@ -289,7 +289,9 @@ func (c *Client) exchange(ctx context.Context, at *node, request Request, body [
 	defer cancel()
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
-	defer c.leaveIfFrozen(ctx, at, leave)()
+	if request.Method != http.MethodPost || request.Path != "/v1/credentials" { // A repeat issues another, so that waits out a pause.
+		defer c.leaveIfFrozen(ctx, at, leave)()
+	}
 	return c.ask(ctx, at, request, body, out)
 }
 

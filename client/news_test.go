@@ -52,7 +52,7 @@ func TestAStreamTriesTheSeatOnceBothMirrorsAreSilent(t *testing.T) {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if k == 0 {
 				w.Header().Set(client.SeatHeader, "1")
-			} else if silent.Load() {
+			} else if silent.Load() && r.URL.Path != "/healthz" { // A frozen node would be left sooner.
 				<-r.Context().Done()
 			}
 			_, _ = io.WriteString(w, "{}")
