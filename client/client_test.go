@@ -220,6 +220,7 @@ func (nodes fakeNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestANodeThatStallsOrIsBusyIsGivenFewerCalls(t *testing.T) {
+	oneThread(t)
 	const usual = 50 * time.Millisecond
 	for name, c := range map[string]struct {
 		odd         *fakeNode

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ func (f *freezing) client(t *testing.T) *client.Client {
 }
 
 func TestAFrozenNodeIsLeftWithinASecond(t *testing.T) {
+	oneThread(t)
 	for after := time.Duration(0); after < 2*time.Second; after += 70 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := &freezing{at: time.Now().Add(after), roundTrip: 30 * time.Millisecond, work: 4 * time.Second}
@@ -83,6 +85,7 @@ func TestAFrozenNodeIsLeftWithinASecond(t *testing.T) {
 }
 
 func TestABusyNodeIsNotLeftHoweverSlowTheLink(t *testing.T) {
+	oneThread(t)
 	for _, roundTrip := range []time.Duration{0, 200 * time.Millisecond, 1500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := &freezing{at: time.Now().Add(time.Hour), roundTrip: roundTrip, work: 4 * time.Second}
@@ -101,4 +104,10 @@ func TestABusyNodeIsNotLeftHoweverSlowTheLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+// oneThread is for a bubble with many timers. Go 1.26's race detector can crash if two threads run them at once.
+func oneThread(t *testing.T) {
+	before := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(before) })
 }
