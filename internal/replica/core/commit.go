@@ -10,7 +10,7 @@ package core
 //   - certified once so many seats hold it that every majority includes two of
 //     them, and so an honest one: four of five, which must be settled (commit_settled.go);
 //   - committed without that once a majority holds it, and each of the other seats is excused
-//     (commit_excuse.go).
+//     (commit_excuse.go). The seats of a bare majority must have given notice (seat_notice.go).
 //
 // The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
 // So has one that changes the roster (seat_departed.go, commit_forfeit.go).
@@ -151,7 +151,7 @@ func (cm *commitRule) countAcknowledgements() {
 		return
 	}
 	if cm.view.Roster.CertifiedOnly {
-		cm.commitTo(min(limit, cm.unblockingMove()))
+		cm.commitTo(cm.noticed(min(limit, cm.unblockingMove())))
 		return
 	}
 	for _, seat := range cm.view.Seats.All() {
@@ -159,7 +159,7 @@ func (cm *commitRule) countAcknowledgements() {
 			held = min(held, cm.acknowledgedAt(seat))
 		}
 	}
-	cm.commitTo(cm.witnessed(cm.beforeUnknownRoster(held)))
+	cm.commitTo(cm.noticed(cm.witnessed(cm.beforeUnknownRoster(held))))
 }
 
 // decidable returns how much of the log the applied seats may decide. As in Raft, that is up to the

@@ -30,6 +30,8 @@ type Config struct {
 	CertifiedRoster uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node, unless its disk is Lacking.
 	TrustDisk bool
+	// VacateAfter replaces the silence after which a party loses its seat, so that a simulation meets vacancies often. It may be zero.
+	VacateAfter time.Duration
 	// ChangesRoster reports whether applying a command could change the roster. It may be nil (seat_departed.go).
 	ChangesRoster func(command []byte) bool
 }
@@ -107,6 +109,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.catchUp.start()
 	c.seating.start(state)
 	c.rosterChanged()
+	c.seating.loadNotices(state)
 	if !c.seating.checkOrigin(state) {
 		return c
 	}
@@ -287,6 +290,7 @@ func (c *Core) Flush() *Output {
 	c.releaseWithheld()
 	c.commits.advanceCommit()
 	c.commits.advanceCopies()
+	c.seating.advanceNotices()
 	c.order.releaseAnswers()
 	tick := c.tick()
 	c.reads.advanceReads()

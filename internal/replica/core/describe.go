@@ -21,7 +21,7 @@ func (c *Core) Status() Status {
 		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
 	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
-	s.MemoryBytes = c.log.bytesAfter(0)
+	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
@@ -61,6 +61,7 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 		if c.Notary.Trusted || c.now-k.cosignedAt > uncosignedFor { // there is no recent checkpoint to judge by
 			row.Agrees = row.Votes
 		}
+		row.RoundTrip, row.Sync = c.paceOf(seat)
 		rows = append(rows, row)
 	}
 	return rows
@@ -98,9 +99,11 @@ func (c *Core) waiting() string {
 	case c.seating.recovery.after != 0 && c.election.leaderAlive():
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
-		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
+		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes" + c.seating.whyNotWithout()
 	case c.seating.recovery.lacks != "":
 		return c.seating.recovery.lacks
+	case c.seating.giving.state == noticeAsked && !c.reads.served() && len(c.seating.mirrors(false)) > 0 && c.reads.isHeard():
+		return "a fourth provider or " + strings.Join(c.seating.mirrors(false), ", ") + ", to witness that this seat counts toward a bare majority"
 	case c.commits.awaitsCopy():
 		return "another node, to keep a second copy of the log"
 	case c.view.Roster.CertifiedOnly && !c.reads.served() && c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p)) }) == 1:

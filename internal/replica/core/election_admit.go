@@ -31,7 +31,10 @@ func (el *election) mayPromise(term uint64) bool {
 		}
 		return 0
 	})
-	return el.Notary.Trusted || ledger.Certifying(n) == n || term <= max(el.log.last().Term, el.proof.GetTerm(), ofTwoRivals)+maxPromiseLead
+	if el.Notary.Trusted || ledger.Certifying(n) == n {
+		return true
+	}
+	return term <= max(el.log.last().Term, el.proof.GetTerm(), ofTwoRivals)+maxPromiseLead && el.seating.termIsNear(term)
 }
 
 // admitCandidate ignores a candidate while the leader is well, so that no party

@@ -192,6 +192,9 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	if s.FreshEcho != 0 && !c.Notary.Trusted {
 		s.FreshChain = p.delegate.point.Wire().Chain
 	}
+	if p.status.GetDelegate() {
+		s.Slow = c.slowParties()
+	}
 	c.describeRest(p, s)
 	c.commits.describeSettling(s)
 	c.commits.describeMemory(p, s)
@@ -200,6 +203,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.catchUp.describeHistory(p, s)
 	c.seating.describeRecovery(p, s)
 	c.seating.describeFarewell(p, s)
+	c.seating.describeNotice(p, s)
 	return s
 }
 
@@ -229,6 +233,7 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		c.seating.keepNote(p, old)
 		c.commits.doubtAll(s.Doubts)
 	}
+	c.seating.onNotice(p)
 	c.reads.onRounds(p, old)
 	c.catchUp.onFollowRequest(p)
 	c.catchUp.onVouch(p, vouch{p.commit, s.Certified, s.CertifiedPosition})

@@ -41,6 +41,8 @@ type Status struct {
 	// seat lists in Overdue the parties whose votes are missing.
 	Certified uint64
 	Overdue   []string
+	// Slow lists the parties whose seats have slow disks or links, which may include this node's own.
+	Slow []string
 	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.
 	Uncopied bool
 	// MemoryBytes is the size of the part of the log that is in memory.
@@ -89,6 +91,8 @@ type Peer struct {
 	Votes  bool   // it is heard, and its disk is proved
 	Commit uint64 // as last heard
 	Agrees bool   // it signed the newest checkpoint that this node matches
+	// RoundTrip is the recent mean to it, and Sync its own word of its last sync. Each is zero if not known.
+	RoundTrip, Sync time.Duration
 }
 
 // Checkpoint is a cosigned statement of the log and the state.

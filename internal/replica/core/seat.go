@@ -40,6 +40,8 @@ type seating struct {
 	farewell farewell
 	vacancy  vacancy
 	tenures  tenures
+	giving   giving
+	notices  notices
 	genesis  bool // the disk held a genesis record at this start
 	// series names the writes of this disk since it last failed to prove itself (host/proof.go), and
 	// markedID is the id, if any, with which this start began on the mark's word.
@@ -68,6 +70,7 @@ func (st *seating) beat() {
 	st.beatSeat()
 	st.beatVacancy()
 	st.beatRecovery()
+	st.beatNotice()
 }
 
 // claim is this node's wish for its party's seat.
@@ -151,6 +154,9 @@ func (st *seating) formerID(p *peer) uint64 {
 
 func (st *seating) becomeMember(member, vote uint64, floor ledger.Point) {
 	st.member, st.vote, st.recovery.floor = member, vote, floor
+	if note := st.farewell.note; note == nil || member != 0 && member != note.Member { // A notice outlasts a clean stop.
+		st.dropNotice()
+	}
 	if member != 0 {
 		st.farewell = farewell{}
 	}

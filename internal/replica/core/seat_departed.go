@@ -16,6 +16,7 @@ package core
 // It uses up the one rival that a recovery may go without (seat_absent.go). model/departed.pml checks the rules.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -41,11 +42,16 @@ func (st *seating) departed() (nodes []string) {
 // beforeUnknownRoster returns how much of what a bare majority holds may be committed: nothing
 // past the first unapplied entry that could change the roster.
 func (cm *commitRule) beforeUnknownRoster(held uint64) uint64 {
-	if cm.ChangesRoster == nil {
-		return held
-	}
-	if !cm.listed(cm.Notary.Node) {
+	if cm.ChangesRoster != nil && !cm.listed(cm.Notary.Node) {
 		return cm.commit
+	}
+	return cmp.Or(cm.nextRoster(held), held)
+}
+
+// nextRoster returns the first unapplied entry, up to an index, that could change the roster, or zero.
+func (cm *commitRule) nextRoster(held uint64) uint64 {
+	if cm.ChangesRoster == nil {
+		return 0
 	}
 	from := cm.view.Applied.Index
 	if cm.log.has(cm.sameRoster) {
@@ -58,5 +64,5 @@ func (cm *commitRule) beforeUnknownRoster(held uint64) uint64 {
 		}
 		cm.sameRoster = e.Point
 	}
-	return held
+	return 0
 }

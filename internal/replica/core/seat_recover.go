@@ -158,7 +158,7 @@ func (st *seating) advanceRecovery() {
 	}
 	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && (st.TrustDisk || st.mayGoWithout(silent, seated))
+		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && (st.TrustDisk || st.mayGoWithout(silent, seated) || st.nothingIsHidden(silent))
 	}
 	if complete {
 		r.lacks = st.lacksHistory(floor)
@@ -177,6 +177,8 @@ func (st *seating) advanceRecovery() {
 		member := st.view.Seats.OfNode(st.Notary.Node).Member
 		st.Logger.Info("every node that it needs has answered; voting again", "member", member, "silent", silent)
 		st.term = max(st.term, r.target)
+		st.farewell = farewell{}
+		st.recoverNotices(floor)
 		r.restart()
 		r.waitingAt = st.now
 		for _, d := range moves {
@@ -206,6 +208,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 	if p.status.GetRecovering() {
 		s.SeatsAt, s.SeatNodes, s.Departed = st.lastSeats(), st.seatNodes(), st.departed()
 		s.SyncedTenure, s.Moves = st.syncedTenure(p), st.commits.uncertifiedMoves()
+		st.describeToRecovery(s)
 	}
 }
 

@@ -12,6 +12,7 @@ package core
 // A seat signs only once it has synced the move before, since a vacancy has no new holder to remember that.
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -20,8 +21,10 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// vacateAfter outlasts a restart, and the gap between an idle mirror's messages.
-const vacateAfter = linkEvery + time.Second
+// VacateAfter outlasts a reboot or an upgrade, since a party that has lost its seat cannot help a bare majority to resume.
+const VacateAfter = 3 * time.Minute
+
+func (st *seating) vacateAfter() time.Duration { return cmp.Or(st.VacateAfter, VacateAfter) }
 
 type vacancy struct {
 	listeningSince time.Duration // since when this node has been a voter in touch with a majority
@@ -33,7 +36,7 @@ type vacancy struct {
 // absentee returns the first party with a seat of which nothing has long been heard, or "".
 func (st *seating) absentee() string {
 	for _, seat := range st.view.Seats.Current {
-		heard := slices.ContainsFunc(st.peers.list, func(p *peer) bool { return p.party == seat.Party && st.now-p.spokeAt < vacateAfter })
+		heard := slices.ContainsFunc(st.peers.list, func(p *peer) bool { return p.party == seat.Party && st.now-p.spokeAt < st.vacateAfter() })
 		if !heard && seat.Party != st.peers.party && st.view.Roster.Has(seat.Party) {
 			return seat.Party
 		}
@@ -43,13 +46,14 @@ func (st *seating) absentee() string {
 
 func (st *seating) beatVacancy() {
 	v := &st.vacancy
-	if !st.counts() || v.listeningSince == 0 || !st.reads.caughtUp() {
+	// An election is too short to start the minutes again, or a busy pool might never vacate a seat.
+	if !st.counts() || v.listeningSince == 0 || st.now-st.reads.answeredAt > linkEvery {
 		v.listeningSince = st.now
 	}
-	if st.Notary.Trusted || st.now-v.listeningSince < vacateAfter || !st.election.led() || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
+	if st.Notary.Trusted || st.now-v.listeningSince < st.vacateAfter() || !st.election.led() || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
 		return
 	}
-	if st.writer.held.Index < st.view.Seats.At {
+	if st.writer.held.Index < st.view.Seats.At || !st.reads.caughtUp() {
 		return
 	}
 	word := &wire.Claim{Node: st.Notary.Node, Vacates: st.absentee(), SeatsAt: st.view.Seats.At}

@@ -133,13 +133,6 @@ func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 	known.Issue(t, w.serves(rest[3]), "12 nodes of 15 wait for %s", rest[3].status().Waiting)
 }
 
-func TestKnownIssueASeatThatStaysDownAfterAPowerCutStopsThePool(t *testing.T) {
-	w := newPool(t, 1, fifteen)
-	rest := w.followers()
-	start(slices.DeleteFunc(w.cutPower(), func(n *node) bool { return n == rest[0] }))
-	known.Issue(t, w.serves(rest[1]), "14 nodes of 15 wait for %s", rest[1].status().Waiting)
-}
-
 func TestKnownIssueABookStopsIfOneNodeIsDownAndASecondReboots(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
 	leader, rest := w.leader(), w.followers()

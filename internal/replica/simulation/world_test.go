@@ -67,6 +67,8 @@ type world struct {
 	verbose bool
 	// keepBytes, if set, is how much applied log each node keeps in memory.
 	keepBytes int
+	// vacateAfter is far shorter than the product's, so that schedules meet vacancies. Zero gives the product's.
+	vacateAfter time.Duration
 	// costs, if set, has the work of commands by their numbers, and makes each machine count its work.
 	costs map[uint64]time.Duration
 
@@ -83,7 +85,7 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 	t.Helper()
 	w := &world{
 		shape: s, t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: core.Epoch, byName: map[string]*node{},
-		rosters: map[uint64]*ledger.Roster{}, verdicts: verdicts{},
+		rosters: map[uint64]*ledger.Roster{}, verdicts: verdicts{}, vacateAfter: 6 * time.Second,
 		cut: map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
 	w.verbose = os.Getenv("AIRPACT_SEED") != ""

@@ -380,6 +380,12 @@ type Status struct {
 	HandedOver        bool                   `protobuf:"varint,94,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`                      // the sender is unsettled, but only by nodes that have not held its seat
 	Moves             []*Doubt               `protobuf:"bytes,95,rep,name=moves,proto3" json:"moves,omitempty"`                                                   // for a recovering receiver: the uncertified moves in the sender's log
 	ForfeitedAt       uint64                 `protobuf:"varint,96,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`                   // an uncertified removal, until whose certifying the sender helps to certify nothing
+	Notice            uint64                 `protobuf:"varint,110,opt,name=notice,proto3" json:"notice,omitempty"`                                               // the last of the sender's party, as the sender has synced it
+	NoticeGiven       bool                   `protobuf:"varint,111,opt,name=notice_given,json=noticeGiven,proto3" json:"notice_given,omitempty"`                  // enough nodes keep it, so the sender counts toward a bare majority
+	NoticeKept        uint64                 `protobuf:"varint,112,opt,name=notice_kept,json=noticeKept,proto3" json:"notice_kept,omitempty"`                     // the last of the receiver's party, as the sender has synced it, if it stands
+	Notices           []*Notice              `protobuf:"bytes,113,rep,name=notices,proto3" json:"notices,omitempty"`                                              // for a recovering receiver: all that the sender stores
+	Roster            uint64                 `protobuf:"varint,114,opt,name=roster,proto3" json:"roster,omitempty"`                                               // for a recovering receiver: the newest version, plus one if the sender's log may change it
+	Slow              []string               `protobuf:"bytes,115,rep,name=slow,proto3" json:"slow,omitempty"`                                                    // for the sender's own mirror: the parties whose seats it finds slow
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -834,6 +840,101 @@ func (x *Status) GetForfeitedAt() uint64 {
 	return 0
 }
 
+func (x *Status) GetNotice() uint64 {
+	if x != nil {
+		return x.Notice
+	}
+	return 0
+}
+
+func (x *Status) GetNoticeGiven() bool {
+	if x != nil {
+		return x.NoticeGiven
+	}
+	return false
+}
+
+func (x *Status) GetNoticeKept() uint64 {
+	if x != nil {
+		return x.NoticeKept
+	}
+	return 0
+}
+
+func (x *Status) GetNotices() []*Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *Status) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+func (x *Status) GetSlow() []string {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+// Notice is a party's last word on whether its seat may count toward a bare majority.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Notice        uint64                 `protobuf:"varint,2,opt,name=notice,proto3" json:"notice,omitempty"` // odd if it has ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Notice) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Notice) GetNotice() uint64 {
+	if x != nil {
+		return x.Notice
+	}
+	return 0
+}
+
 // Doubt says that a node has dropped an entry which moves a party's seat, and which another branch may have kept.
 type Doubt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -845,7 +946,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +958,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +971,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Doubt) GetParty() string {
@@ -906,7 +1007,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1019,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1032,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1005,7 +1106,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1118,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1131,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1142,7 +1243,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1255,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1268,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Feed) GetEpoch() uint64 {
@@ -1237,7 +1338,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1350,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1363,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Signature) GetNode() string {
@@ -1298,7 +1399,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1411,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1424,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Election) GetTerm() uint64 {
@@ -1359,7 +1460,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1472,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1485,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetPoint() *Point {
@@ -1422,7 +1523,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1535,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1548,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Promise) GetTerm() uint64 {
@@ -1496,7 +1597,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1609,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1622,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Opening) GetPromises() []*Promise {
@@ -1551,7 +1652,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1664,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1677,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fork) GetLow() *Head {
@@ -1619,7 +1720,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1732,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1745,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -1686,7 +1787,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1799,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1812,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Batch) GetNode() string {
@@ -1774,7 +1875,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1887,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1900,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -1822,7 +1923,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1935,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1948,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -1894,7 +1995,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2007,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2020,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Claim) GetNode() string {
@@ -1977,7 +2078,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2090,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2103,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Farewell) GetNote() uint64 {
@@ -2045,7 +2146,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2158,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2171,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seat) GetParty() string {
@@ -2111,7 +2212,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2224,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2237,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Session) GetNode() string {
@@ -2169,7 +2270,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2282,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2295,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -2252,7 +2353,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2365,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2378,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2332,13 +2433,15 @@ type State struct {
 	CertifiedMoves    uint64                 `protobuf:"varint,32,opt,name=certified_moves,json=certifiedMoves,proto3" json:"certified_moves,omitempty"`      // likewise, each move that starts at this entry or before is certified to its end
 	SoundIn           uint64                 `protobuf:"varint,33,opt,name=sound_in,json=soundIn,proto3" json:"sound_in,omitempty"`                           // the version of the roster, plus one, under which this node is not forgetful
 	ForfeitedAt       uint64                 `protobuf:"varint,34,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`               // as in Status
+	Notices           []*Notice              `protobuf:"bytes,40,rep,name=notices,proto3" json:"notices,omitempty"`                                           // this party's, and those of rivals that stand
+	NoticeGivenAt     uint64                 `protobuf:"varint,41,opt,name=notice_given_at,json=noticeGivenAt,proto3" json:"notice_given_at,omitempty"`       // the newest member id under which this seat's notice is given, or zero
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2453,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2466,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -2513,6 +2616,20 @@ func (x *State) GetForfeitedAt() uint64 {
 	return 0
 }
 
+func (x *State) GetNotices() []*Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *State) GetNoticeGivenAt() uint64 {
+	if x != nil {
+		return x.NoticeGivenAt
+	}
+	return 0
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2525,7 +2642,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2654,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2667,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2606,7 +2723,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xee\x0e\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa9\x10\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2681,7 +2798,17 @@ const file_wire_proto_rawDesc = "" +
 	"\vhanded_over\x18^ \x01(\bR\n" +
 	"handedOver\x12,\n" +
 	"\x05moves\x18_ \x03(\v2\x16.airpact.replica.DoubtR\x05moves\x12!\n" +
-	"\fforfeited_at\x18` \x01(\x04R\vforfeitedAt\"3\n" +
+	"\fforfeited_at\x18` \x01(\x04R\vforfeitedAt\x12\x16\n" +
+	"\x06notice\x18n \x01(\x04R\x06notice\x12!\n" +
+	"\fnotice_given\x18o \x01(\bR\vnoticeGiven\x12\x1f\n" +
+	"\vnotice_kept\x18p \x01(\x04R\n" +
+	"noticeKept\x121\n" +
+	"\anotices\x18q \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12\x16\n" +
+	"\x06roster\x18r \x01(\x04R\x06roster\x12\x12\n" +
+	"\x04slow\x18s \x03(\tR\x04slow\"6\n" +
+	"\x06Notice\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
+	"\x06notice\x18\x02 \x01(\x04R\x06notice\"3\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
@@ -2801,7 +2928,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xbc\x05\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x97\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2824,7 +2951,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\x12'\n" +
 	"\x0fcertified_moves\x18  \x01(\x04R\x0ecertifiedMoves\x12\x19\n" +
 	"\bsound_in\x18! \x01(\x04R\asoundIn\x12!\n" +
-	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\"\x8d\x01\n" +
+	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\x121\n" +
+	"\anotices\x18( \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12&\n" +
+	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -2842,95 +2971,98 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
 	(*Tenure)(nil),      // 1: airpact.replica.Tenure
 	(*Point)(nil),       // 2: airpact.replica.Point
 	(*Status)(nil),      // 3: airpact.replica.Status
-	(*Doubt)(nil),       // 4: airpact.replica.Doubt
-	(*Entry)(nil),       // 5: airpact.replica.Entry
-	(*Raft)(nil),        // 6: airpact.replica.Raft
-	(*Feed)(nil),        // 7: airpact.replica.Feed
-	(*Signature)(nil),   // 8: airpact.replica.Signature
-	(*Election)(nil),    // 9: airpact.replica.Election
-	(*Head)(nil),        // 10: airpact.replica.Head
-	(*Promise)(nil),     // 11: airpact.replica.Promise
-	(*Opening)(nil),     // 12: airpact.replica.Opening
-	(*Fork)(nil),        // 13: airpact.replica.Fork
-	(*Payload)(nil),     // 14: airpact.replica.Payload
-	(*Batch)(nil),       // 15: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 16: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 17: airpact.replica.Certificate
-	(*Claim)(nil),       // 18: airpact.replica.Claim
-	(*Farewell)(nil),    // 19: airpact.replica.Farewell
-	(*Seat)(nil),        // 20: airpact.replica.Seat
-	(*Session)(nil),     // 21: airpact.replica.Session
-	(*Ledger)(nil),      // 22: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 23: airpact.replica.Snapshot
-	(*State)(nil),       // 24: airpact.replica.State
-	(*Evidence)(nil),    // 25: airpact.replica.Evidence
+	(*Notice)(nil),      // 4: airpact.replica.Notice
+	(*Doubt)(nil),       // 5: airpact.replica.Doubt
+	(*Entry)(nil),       // 6: airpact.replica.Entry
+	(*Raft)(nil),        // 7: airpact.replica.Raft
+	(*Feed)(nil),        // 8: airpact.replica.Feed
+	(*Signature)(nil),   // 9: airpact.replica.Signature
+	(*Election)(nil),    // 10: airpact.replica.Election
+	(*Head)(nil),        // 11: airpact.replica.Head
+	(*Promise)(nil),     // 12: airpact.replica.Promise
+	(*Opening)(nil),     // 13: airpact.replica.Opening
+	(*Fork)(nil),        // 14: airpact.replica.Fork
+	(*Payload)(nil),     // 15: airpact.replica.Payload
+	(*Batch)(nil),       // 16: airpact.replica.Batch
+	(*Checkpoint)(nil),  // 17: airpact.replica.Checkpoint
+	(*Certificate)(nil), // 18: airpact.replica.Certificate
+	(*Claim)(nil),       // 19: airpact.replica.Claim
+	(*Farewell)(nil),    // 20: airpact.replica.Farewell
+	(*Seat)(nil),        // 21: airpact.replica.Seat
+	(*Session)(nil),     // 22: airpact.replica.Session
+	(*Ledger)(nil),      // 23: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 24: airpact.replica.Snapshot
+	(*State)(nil),       // 25: airpact.replica.State
+	(*Evidence)(nil),    // 26: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	3,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
-	9,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
-	6,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
-	7,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	17, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
-	8,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	13, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	18, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	10, // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
+	7,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
+	8,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
+	18, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	9,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
+	14, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	19, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
 	1,  // 8: airpact.replica.Envelope.tenure:type_name -> airpact.replica.Tenure
 	1,  // 9: airpact.replica.Envelope.later_tenure:type_name -> airpact.replica.Tenure
 	2,  // 10: airpact.replica.Status.held:type_name -> airpact.replica.Point
 	2,  // 11: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	10, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	11, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
 	2,  // 13: airpact.replica.Status.probe:type_name -> airpact.replica.Point
 	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
 	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
-	4,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
-	4,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
-	5,  // 18: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	11, // 19: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	10, // 20: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	5,  // 21: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 22: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	10, // 23: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 24: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 25: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	8,  // 26: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 27: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 28: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	11, // 29: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	10, // 30: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	10, // 31: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	5,  // 32: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	15, // 33: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	16, // 34: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	12, // 35: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	17, // 36: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 37: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	8,  // 38: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	8,  // 39: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 40: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	20, // 41: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	20, // 42: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	21, // 43: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	2,  // 44: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
-	17, // 45: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	22, // 46: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 47: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	10, // 48: airpact.replica.State.head:type_name -> airpact.replica.Head
-	19, // 49: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 50: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	4,  // 51: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	17, // 52: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	13, // 53: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	5,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
+	5,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
+	4,  // 18: airpact.replica.Status.notices:type_name -> airpact.replica.Notice
+	6,  // 19: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	12, // 20: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	11, // 21: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	6,  // 22: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 23: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	11, // 24: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 25: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 26: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	9,  // 27: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 28: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 29: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	12, // 30: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	11, // 31: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	11, // 32: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	6,  // 33: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	16, // 34: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	17, // 35: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	13, // 36: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	18, // 37: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 38: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	9,  // 39: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	9,  // 40: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 41: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	21, // 42: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	21, // 43: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	22, // 44: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	2,  // 45: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	18, // 46: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	23, // 47: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 48: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	11, // 49: airpact.replica.State.head:type_name -> airpact.replica.Head
+	20, // 50: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 51: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	5,  // 52: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	4,  // 53: airpact.replica.State.notices:type_name -> airpact.replica.Notice
+	18, // 54: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	14, // 55: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2944,7 +3076,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ func allKinds() []kind {
 		{"replace", (*cluster).replaceNode, untouchedPool},
 		{"one-provider", (*cluster).harmOneProvider, untouchedPool},
 		{"bare-majority", (*cluster).leaveBareMajority, untouchedPool},
+		{"seat-lost", (*cluster).loseSeatInPowerCut, untouchedPool},
+		{"away", (*cluster).returnToBareMajority, untouchedPool},
 		{"twins", (*cluster).runTwins, untouchedPool},
 	}
 }

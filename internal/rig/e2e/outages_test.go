@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/core"
 )
 
 // outages is a pool of five providers with three nodes each, and the flights that it has cleared.
@@ -75,9 +76,10 @@ func (o *outages) restore(t *testing.T) {
 // lose kills a provider, and waits until the others have vacated its seat.
 func (o *outages) lose(t *testing.T, provider int) {
 	killProvider(o.Pool, o.ids[provider])
-	awaitStatus(t, o.clients[o.ids[0]], "the seat is vacated", func(s *client.Status) bool {
-		return slices.ContainsFunc(s.Index.Peers, func(seat client.Peer) bool { return seat.Node == "" })
-	})
+	require.Eventually(t, func() bool {
+		s, err := o.Nodes[0].Status(t.Context())
+		return err == nil && slices.ContainsFunc(s.Index.Peers, func(seat client.Peer) bool { return seat.Node == "" })
+	}, 3*core.VacateAfter, time.Second, "the seat is vacated")
 	o.clear(t)
 }
 
@@ -129,18 +131,6 @@ func TestOutagesEndUnaided(t *testing.T) {
 		o.clear(t)
 		rebootCleanly(t, o.seat(t, 1), o.seat(t, 2))
 	})
-	run("a provider is long gone, and two seats lose power together", func(t *testing.T) {
-		o.lose(t, 4)
-		seats := []*pool.Node{o.seat(t, 1), o.seat(t, 2)}
-		blackOut(t, seats...)
-		boot(t, seats...)
-	})
-	run("a provider is long gone, and the other four lose power", func(t *testing.T) {
-		o.lose(t, 4)
-		ran := o.running()
-		blackOut(t, ran...)
-		boot(t, ran...)
-	})
 	run("power fails everywhere, and a mirror stays down", func(t *testing.T) {
 		seat, siblings := o.seat(t, 3), o.NodesOf(o.ids[3])
 		mirror := siblings[(slices.Index(siblings, seat)+1)%len(siblings)]
@@ -153,6 +143,32 @@ func TestOutagesEndUnaided(t *testing.T) {
 		blackOut(t, o.Nodes...)
 		boot(t, slices.DeleteFunc(slices.Clone(o.Nodes), func(n *pool.Node) bool { return n == seat })...)
 	})
+}
+
+func TestOutagesEndUnaidedOnceASeatIsVacant(t *testing.T) {
+	effort.NeedsLong(t)
+	t.Parallel()
+	o := startOutages(t)
+	o.restore(t)
+	o.lose(t, 4)
+	t.Run("two seats lose power together", func(t *testing.T) {
+		seats := []*pool.Node{o.seat(t, 1), o.seat(t, 2)}
+		blackOut(t, seats...)
+		boot(t, seats...)
+		o.requireService(t)
+	})
+	t.Run("the other four providers lose power", func(t *testing.T) {
+		ran := o.running()
+		require.NoError(t, pool.WaitReady(patient(t), ran...))
+		for i := range 4 {
+			o.seat(t, i)
+		}
+		o.clear(t)
+		blackOut(t, ran...)
+		boot(t, ran...)
+		o.requireService(t)
+	})
+	o.restore(t)
 }
 
 func TestTwoHarmedDisksWaitForTheThirdHolderOfAClearance(t *testing.T) {

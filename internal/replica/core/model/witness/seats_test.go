@@ -1,17 +1,19 @@
 package witness
 
-// Five seats run Raft, and lose power. Seat 0 does not answer afterwards, although it may only be cut
-// off. Seats 1 and 2 come back with old disks, and so may one of seat 0's two siblings.
+// Five seats take a leader's entries. Seat 1 loses power and recovers without seat 0, which may only be cut off. It asks each
+// other node at any moment. Seats 1 and 2 may get old disks, and so may one mirror of seat 0's and one of seat 3's.
 //
-//  1. An election or a commit takes four seats, or three that have each given notice for that very term.
-//  2. A seat gives notice by having both its siblings sync the term.
-//  3. The other four recover without it once both its siblings have answered. Each sibling
-//     then refuses notice of any term below the recovery's.
-//  4. They go on only if the best of their logs is of a later term than any notice that they heard of.
+//  1. A notice is given once two of its seat's mirrors keep it, or three rivals, each at its seat or at two mirrors.
+//  2. Three seats decide only by what they have said since their notices were given.
+//  3. A seat promises only near a term that four seats have reached, or three by the second rule.
+//  4. A seat ends its notice once it has stopped counting on it, and four hold all that it held by then.
 //
-// Only seat 0's notices are in the model, since the siblings of seats 1 and 2 may have lost theirs.
-// With a liar, only what four seats hold is promised, and only seat 2 has an old disk. The
-// liar votes for anyone, acknowledges anything and hides what it has. It does not fork the log.
+// The recovery goes on if the last notice of seat 0's that it hears of has ended. It must then know of every
+// entry that seat 1 has helped or will help to commit, and skip every term in which seat 1 has promised. The seat is
+// then as good as one that never lost power, and the rest is Raft.
+//
+// Only seat 0's notices are in the model, since the parties of seats 1 and 2 may have lost theirs.
+// With a liar, only what four seats hold is promised, and only seat 1 has an old disk.
 
 import (
 	"slices"
@@ -24,261 +26,246 @@ import (
 )
 
 const (
-	absent        = 0
-	nobody        = -1
-	everySeat set = 0b11111
+	absent, recoverer, nobody = 0, 1, -1
+	// After the five seats come two mirrors of seat 0's, and two of seat 3's.
+	seats, ownMirror, rivalsMirror, nodes = 5, 5, 7, 9
 )
 
+// The nodes answer in one of these orders, with any steps between.
+var orders = [...][nodes - 1]uint8{{5, 6, 7, 8, 4, 3, 2, 1}, {1, 2, 3, 4, 8, 7, 6, 5}, {6, 3, 8, 2, 5, 4, 7, 1}}
+
 type seatRules struct {
-	// elections bounds those before the power cut, and later those after it.
-	entries, elections, later uint8
-	// electors are the only sets of seats that may elect, if there are any.
-	electors []set
-	liar     int
+	entries, terms, notices uint8
+	liar, order             int
+	// upgraded starts from disks that know of no notice, although three seats have committed an entry.
+	upgraded bool
 	broken   string
 }
 
-type seat struct {
-	term, log uint8
-	leads     bool
-}
+// A notice is odd once it has ended.
+type disk struct{ held, term, notice uint8 }
 
-type sibling struct {
-	notice, refusesBelow uint8
-	answered             bool
-}
+type stage uint8
 
-type phase uint8
-
-// A pool goes through these in order.
 const (
-	running phase = iota
-	recovering
-	resumed
+	unused stage = iota
+	asked
+	given
 )
 
 type pool struct {
-	tree
-	seats    [5]seat
-	siblings [2]sibling
-	// owners has the one seat that may lead each term, plus one, once it has done so.
-	owners [16]uint8
-	// given has a bit for each term for which seat 0 has given notice.
-	given uint16
-	// heard is the latest notice that the recovery has heard of.
-	heard uint8
-	phase phase
-	// The recovery resumes in target, and backs no candidate below floor.
-	target, floor uint8
-	elections     uint8
-	siblingHarmed bool
+	disks [nodes]disk
+	// said is each seat's last word, which outlives its process and its disk. fresh are those that have spoken since the notice was given.
+	said  [seats]disk
+	fresh set
+	// noticed is seat 0's last word while its notice was given. A rival may count by it long afterwards.
+	noticed        disk
+	stage          stage
+	through        uint8
+	lastEnded      uint8 // the worst notice that an old disk can show
+	rebooted       set
+	answered       set // of the seats
+	answers        uint8
+	heard          disk
+	owed, promised uint8 // by seat 1
 }
 
-func (p *pool) counts(n int) bool { return p.phase != recovering || n == absent }
-
-// decides reports whether some seats are enough for a term.
-func (r seatRules) decides(p *pool, seats set, term uint8) bool {
-	given := p.given>>term&1 != 0 || r.broken == "a notice covers earlier terms" && p.given>>term != 0
-	if seats.has(absent) && !given && r.liar != absent {
-		return seats.size() >= 4
+func (r seatRules) first() (p pool) {
+	if r.upgraded {
+		p.disks[0].held, p.disks[1].held, p.disks[2].held, p.owed = 1, 1, 1, 1
+		p.said[0].held, p.said[1].held, p.said[2].held, p.through = 1, 1, 1, 1
 	}
-	return seats.size() >= 3
+	return p
+}
+
+// decided reports whether enough seats, with seat 1 among them, have said something.
+func (r seatRules) decided(p *pool, has func(disk) bool) bool {
+	var all set
+	for n, said := range p.said {
+		if has(said) || n == r.liar {
+			all |= only(n)
+		}
+	}
+	bare := all &^ only(absent)
+	if r.broken != "what was said before the notice counts" && bare.size() < 3 {
+		bare &= p.fresh
+	}
+	if has(p.noticed) {
+		bare |= only(absent)
+	}
+	if r.broken == "three decide with no notice" {
+		bare = all
+	}
+	return all.has(recoverer) && all.size() >= 4 || r.liar == nobody && bare.has(recoverer) && bare.size() >= 3
 }
 
 func (r seatRules) steps(p pool, next func(pool, step)) {
-	for n := range p.seats {
-		if p.counts(n) {
-			r.write(p, n, next)
-			r.elect(p, n, next)
+	for n := range uint8(seats) {
+		if !p.rebooted.has(int(n)) && !p.answered.has(int(n)) && int(n) != r.liar { // An answer comes from a later term.
+			r.work(p, n, next)
 		}
 	}
-	for e := uint8(1); e <= p.made; e++ {
-		acks := p.entries[e].acks
-		if r.liar != nobody {
-			acks |= only(r.liar)
-		}
-		if to := p; acks.size() >= 4 || r.liar == nobody && r.decides(&p, acks, p.entries[e].term) ||
-			r.broken == "three commit with no notice" && acks.size() == 3 {
-			to.confirm(e)
-			next(to, step{"entry %d is confirmed by %05b", e, uint8(acks)})
-		}
+	if to := p; p.owed < r.entries && r.decided(&p, func(d disk) bool { return d.held > p.owed }) {
+		to.owed++
+		next(to, step{text: "entry %d is committed", a: to.owed})
 	}
-	r.giveNotice(p, next)
+	near := p.promised == 0 || r.broken == "a seat promises in any term" || r.decided(&p, func(d disk) bool { return d.term >= p.promised })
+	if to := p; near && r.terms > 0 && p.promised <= r.terms && !p.rebooted.has(recoverer) {
+		to.promised++
+		next(to, step{text: "seat 1 promises in term %d", a: to.promised})
+	}
+	if r.liar == nobody {
+		r.giveNotice(p, next)
+	}
 	r.recover(p, next)
 }
 
-func (r seatRules) write(p pool, n int, next func(pool, step)) {
-	s := p.seats[n]
-	if to := p; s.leads && p.made < r.entries {
-		to.seats[n].log = to.add(s.log, s.term, n)
-		next(to, step{"seat %d makes entry %d", uint8(n), to.made})
-	}
-	for e := uint8(1); e <= p.made && n != r.liar; e++ {
-		if to, term := p, p.entries[e].term; term >= s.term {
-			to.seats[n] = seat{term, to.take(s.log, e, n), s.leads && term == s.term}
-			next(to, step{"seat %d stores entry %d", uint8(n), e})
+func (r seatRules) work(p pool, n uint8, next func(pool, step)) {
+	speak := func(to pool, how step) {
+		to.said[n] = disk{held: to.disks[n].held, term: to.disks[n].term}
+		if p.stage == given && n == absent {
+			to.noticed = to.said[n]
+		} else if p.stage == given {
+			to.fresh |= only(int(n))
 		}
+		next(to, how)
+	}
+	speak(p, step{text: "seat %d speaks", a: n})
+	if to := p; p.disks[n].held < r.entries {
+		to.disks[n].held++
+		speak(to, step{"seat %d holds entry %d", n, to.disks[n].held})
+	}
+	if to := p; p.disks[n].term < r.terms {
+		to.disks[n].term++
+		speak(to, step{"seat %d reaches term %d", n, to.disks[n].term})
 	}
 }
 
-// An election may skip terms, as failed ones would have done.
-func (r seatRules) elect(p pool, n int, next func(pool, step)) {
-	if p.elections == [...]uint8{r.elections, 0, r.later}[p.phase] {
-		return
-	}
-	for voters := set(1); voters < everySeat; voters++ {
-		if r.electors != nil && !slices.Contains(r.electors, voters) {
-			continue
-		}
-		term, backed := uint8(0), voters.has(n) && !p.before(p.seats[n].log, p.floor)
-		for v, voter := range p.seats {
-			if voters.has(v) && v != r.liar {
-				term, backed = max(term, voter.term), backed && !p.before(p.seats[n].log, voter.log)
-			}
-		}
-		for _, skip := range []uint8{1, 3} {
-			if !backed || voters.size() < 3 {
-				continue
-			}
-			to := p
-			if to.owners[term+skip] = uint8(n + 1); p.owners[term+skip] != 0 && to.owners != p.owners {
-				continue
-			}
-			if !r.decides(&p, voters, term+skip) && r.broken != "three elect with no notice" {
-				// The notice comes first, and it is all that the vote waits for.
-				if !r.storeNotice(&to, 0, term+skip) || !r.storeNotice(&to, 1, term+skip) {
-					continue
-				}
-				to.given |= 1 << (term + skip)
-			}
-			to.elections++
-			for v := range p.seats {
-				if voters.has(v) {
-					to.seats[v].term, to.seats[v].leads = term+skip, v == n
-				}
-			}
-			next(to, step{"seat %d is elected by %05b", uint8(n), uint8(voters)})
+func (r seatRules) kept(p *pool) bool {
+	keeps := func(n int) bool { return p.disks[n].notice == p.disks[absent].notice }
+	pair := func(n int, either string) bool { return keeps(n) && (keeps(n+1) || r.broken == either) }
+	rivals := 0
+	for n := 1; n < seats; n++ {
+		if keeps(n) || n == 3 && pair(rivalsMirror, "one mirror keeps it for a rival") {
+			rivals++
 		}
 	}
-}
-
-func (r seatRules) storeNotice(p *pool, i int, term uint8) (stored bool) {
-	if i == 1 && r.broken == "one sibling takes the notice" {
-		return true
-	}
-	s := &p.siblings[i]
-	if term < s.refusesBelow && r.broken != "a sibling takes notices after it has answered" {
-		return false
-	}
-	s.notice = max(s.notice, term)
-	return true
+	return pair(ownMirror, "one mirror keeps the notice") || rivals >= 3 || rivals == 2 && r.broken == "two rivals keep the notice"
 }
 
 func (r seatRules) giveNotice(p pool, next func(pool, step)) {
-	if term, to := p.seats[absent].term, p; term > 0 && r.liar == nobody {
-		if r.storeNotice(&to, 0, term) && r.storeNotice(&to, 1, term) {
-			to.given |= 1 << term
+	own := p.disks[absent]
+	for n := uint8(1); n < nodes; n++ {
+		if slices.Contains(orders[r.order][:p.answers], n) && p.stage != asked { // Nobody will read it.
+			continue
 		}
-		next(to, step{text: "seat 0 gives notice for term %d", a: term})
+		if to := p; own.notice%2 == 0 || n == ownMirror || n == ownMirror+1 { // Rivals do not store one that has ended.
+			to.disks[n].notice = own.notice
+			next(to, step{"node %d keeps notice %d", n, own.notice})
+		}
 	}
-	if !p.siblingHarmed {
-		p.siblings[0].notice, p.siblings[0].refusesBelow, p.siblingHarmed = 0, 0, true
-		next(p, step{text: "a sibling's disk goes back"})
+	spare := 0
+	for _, said := range p.said {
+		if max(said.held, said.term) >= p.through {
+			spare++
+		}
+	}
+	to := p
+	switch {
+	case p.stage == asked && r.kept(&p):
+		to.stage, to.fresh = given, 0
+		next(to, step{text: "the notice is given"})
+	case p.stage == given:
+		to.stage, to.through = unused, max(own.held, own.term)
+		next(to, step{text: "seat 0 stops counting on its notice"})
+	case p.stage == unused && own.notice/2 < r.notices:
+		to.stage, to.disks[absent].notice = asked, own.notice/2*2+2
+		next(to, step{text: "seat 0 asks for a notice"})
+	}
+	stopped := p.stage == unused || r.broken == "a notice ends while it is counted on"
+	if stopped && (spare >= 4 || r.broken == "a notice ends before four hold its entries") {
+		p.disks[absent].notice, p.lastEnded = own.notice|1, own.notice|1
+		next(p, step{text: "seat 0 ends its notice"})
 	}
 }
 
 func (r seatRules) recover(p pool, next func(pool, step)) {
-	switch p.phase {
-	case running:
-		r.losePower(p, next)
-	case recovering:
-		for i, s := range p.siblings {
-			if to := p; !s.answered {
-				to.siblings[i].answered, to.siblings[i].refusesBelow = true, p.target
-				if r.liar != absent {
-					to.heard = max(p.heard, s.notice)
-				}
-				next(to, step{"sibling %d answers that it has notice of term %d", uint8(i), s.notice})
-			}
-		}
-		superseded := p.heard == 0 || p.entries[p.floor].term > p.heard
-		if r.broken == "a log of the notice's own term will do" {
-			superseded = p.entries[p.floor].term >= p.heard
-		}
-		if p.siblings[0].answered && p.siblings[1].answered && superseded {
-			p.phase, p.elections = resumed, 0
-			next(p, step{"four resume in term %d, from entry %d", p.target, p.floor})
-		}
+	harmed := []uint8{recoverer, 2, ownMirror, rivalsMirror}
+	if r.liar != nobody {
+		harmed = harmed[:1]
 	}
-}
-
-// losePower puts the old disks back to an entry that they held, and takes the recovery to where it asks the siblings.
-func (r seatRules) losePower(p pool, next func(pool, step)) {
-	for e := range p.made + 1 {
+	for _, n := range harmed {
 		to := p
-		to.phase, to.elections = recovering, 0
-		for n := 1; n < len(p.seats); n++ {
-			if n == 2 || n == 1 && r.liar != absent {
-				to.seats[n] = seat{}
-				if p.entries[e].acks.has(n) && n != r.liar {
-					to.seats[n] = seat{term: p.entries[e].term, log: e}
-				}
-			}
-			to.target, to.floor = max(to.target, to.seats[n].term+1), p.later(to.floor, to.seats[n].log)
+		if to.disks[n] = (disk{notice: min(p.disks[n].notice, p.lastEnded)}); n < seats {
+			to.rebooted |= only(int(n))
 		}
-		for n := 1; n < len(p.seats); n++ {
-			to.seats[n].term, to.seats[n].leads = to.target, false
+		next(to, step{"the disk of node %d goes back to notice %d", n, to.disks[n].notice})
+	}
+	if p.rebooted.has(recoverer) && p.answers < nodes-1 {
+		n := orders[r.order][p.answers]
+		if n < seats {
+			p.answered |= only(int(n))
 		}
-		next(to, step{text: "the power fails, and old disks end at entry %d", a: e})
+		d := p.disks[n]
+		p.answers, p.heard = p.answers+1, disk{max(p.heard.held, d.held), max(p.heard.term, d.term), max(p.heard.notice, d.notice)}
+		next(p, step{text: "node %d answers", a: n})
 	}
 }
 
-// In twoLaterElections the absent seat can come back and win.
-var twoLaterElections = seatRules{entries: 3, elections: 1, later: 2, electors: []set{0b00111, 0b01110}}
+func (r seatRules) resumes(p pool) bool {
+	ended := p.heard.notice%2 == 1 || r.liar != nobody || p.heard.notice == 0 && r.broken == "no word is no notice"
+	return p.answers == nodes-1 && ended
+}
 
-var seatBounds = []seatRules{
-	{entries: 2, elections: 1, later: 1},
-	{entries: 3, elections: 1, later: 1},
-	twoLaterElections,
+// A recovery skips one term past the last that it hears of.
+func (r seatRules) forgets(p pool) bool {
+	return r.resumes(p) && (p.heard.held < p.owed || p.heard.term+1 < p.promised)
 }
 
 func TestFourSeatsLoseNoAnswerWithoutTheFifth(t *testing.T) {
-	for name, liar := range map[string]int{"no liar": nobody, "the absent one lies": absent, "a rival lies": 1} {
-		t.Run(name, func(t *testing.T) {
-			effort.NeedsFull(t)
-			for _, r := range seatBounds[:effort.Pick(1, 1, len(seatBounds))] {
-				r.liar = liar
-				story, states := search(pool{}, r.steps, func(p pool) bool { return p.lost })
-				require.Empty(t, story, strings.Join(story, "\n"))
-				t.Logf("%+v: %d states", r, states)
-			}
-		})
+	effort.NeedsFull(t)
+	bounds := []seatRules{
+		{entries: 2, liar: absent},
+		{entries: 2, liar: 2},
+		{terms: 2, liar: 2},
+		{entries: 1, liar: nobody, upgraded: true},
+		{entries: 1, notices: 1, liar: nobody},
+		{terms: 1, notices: 1, liar: nobody},
+		{entries: 1, notices: 1, liar: nobody, order: 1},
+		{entries: 1, notices: 1, liar: nobody, order: 2},
+	}
+	for _, r := range bounds[:effort.Pick(4, 4, len(bounds))] {
+		story, states := search(r.first(), r.steps, r.forgets)
+		require.Empty(t, story, strings.Join(story, "\n"))
+		t.Logf("%+v: %d states", r, states)
 	}
 }
 
-func TestFourSeatsGoOnFromAnAnswerThatTheFifthHeld(t *testing.T) {
-	story, _ := search(pool{}, seatRules{entries: 2, elections: 1, later: 1, liar: nobody}.steps, func(p pool) bool {
-		return p.phase == resumed && p.confirmed == 2 && p.entries[2].term > p.target && p.entries[2].parent == 1 && p.entries[1].acks == 0b01111
-	})
+func TestFourSeatsGoOnOnceANoticeHasEnded(t *testing.T) {
+	r := seatRules{entries: 1, liar: nobody, upgraded: true}
+	story, _ := search(r.first(), r.steps, r.resumes)
 	require.NotEmpty(t, story)
 }
 
 func TestEachRuleOfTheSeatsIsNeeded(t *testing.T) {
 	effort.NeedsFull(t)
 	for broken, r := range map[string]seatRules{
-		"three commit with no notice":                   {entries: 2, elections: 1, later: 1},
-		"three elect with no notice":                    twoLaterElections,
-		"a notice covers earlier terms":                 {entries: 2, elections: 1, later: 1},
-		"one sibling takes the notice":                  {entries: 2, elections: 1, later: 1},
-		"a sibling takes notices after it has answered": {entries: 2, elections: 1, later: 1},
-		"a log of the notice's own term will do":        {entries: 3, elections: 1, later: 1},
+		"three decide with no notice":                {entries: 1},
+		"one mirror keeps the notice":                {entries: 1, notices: 1},
+		"two rivals keep the notice":                 {entries: 1, notices: 1},
+		"one mirror keeps it for a rival":            {entries: 1, notices: 1},
+		"what was said before the notice counts":     {entries: 1, notices: 1},
+		"a seat promises in any term":                {terms: 1},
+		"a notice ends while it is counted on":       {entries: 1, notices: 1},
+		"a notice ends before four hold its entries": {entries: 1, upgraded: true},
+		"no word is no notice":                       {entries: 1, upgraded: true},
 	} {
 		t.Run(broken, func(t *testing.T) {
-			if r.entries > 2 {
+			if r.notices > 0 {
 				effort.NeedsLong(t)
 			}
 			r.broken, r.liar = broken, nobody
-			story, states := search(pool{}, r.steps, func(p pool) bool { return p.lost })
+			story, states := search(r.first(), r.steps, r.forgets)
 			require.NotEmpty(t, story, "%d states", states)
 			t.Log("\n" + strings.Join(story, "\n"))
 		})
