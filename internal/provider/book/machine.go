@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -196,6 +195,9 @@ func (m *Machine) transact(s *store, ops []op) outcome {
 	if err != nil {
 		return outcome{err: err}
 	}
+	if err := m.recount(s, writes); err != nil {
+		return outcome{err: err}
+	}
 	batch := s.db.NewBatch()
 	for _, o := range writes {
 		switch o.kind {
@@ -229,9 +231,9 @@ func (m *Machine) decide(s *store, ops []op) ([]op, error) {
 			continue
 		}
 		if o.kind == opFewer {
-			if full, err := m.hasAtLeast(s, Prefix(string(o.key)), binary.BigEndian.Uint32(o.value)); err != nil {
+			if n, err := m.count(s, string(o.key)); err != nil {
 				return nil, err
-			} else if full {
+			} else if int64(n) >= int64(binary.BigEndian.Uint32(o.value)) {
 				return nil, &ConditionError{Index: i}
 			}
 			continue
@@ -249,20 +251,4 @@ func (m *Machine) decide(s *store, ops []op) ([]op, error) {
 		}
 	}
 	return writes, nil
-}
-
-// hasAtLeast reports whether a range has n keys or more.
-func (m *Machine) hasAtLeast(s *store, r Range, n uint32) (bool, error) {
-	start, end := r.bounds()
-	err := m.guard(func() error {
-		iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)})
-		if err != nil {
-			return err
-		}
-		for valid := iter.First(); valid && n > 0; valid = iter.Next() {
-			n--
-		}
-		return iter.Close()
-	})
-	return n == 0, err
 }

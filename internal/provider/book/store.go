@@ -26,9 +26,10 @@ const (
 
 // store is one Pebble database. A machine has a new one after each Restore and Reset.
 type store struct {
-	db    *pebble.DB
-	dir   string
-	users sync.WaitGroup // callers between Machine.enter and leave
+	db     *pebble.DB
+	dir    string
+	users  sync.WaitGroup // callers between Machine.enter and leave
+	counts counts
 }
 
 func (s *store) leave() { s.users.Done() }

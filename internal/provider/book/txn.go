@@ -73,7 +73,7 @@ func Unchanged(key string, read []byte) Condition {
 	return Equals(key, read)
 }
 
-// Fewer holds if fewer than n keys start with prefix. Every node counts up to n of them.
+// Fewer holds if fewer than n keys start with prefix.
 func Fewer(prefix string, n uint32) Condition {
 	return Condition{test: opFewer, key: prefix, value: binary.BigEndian.AppendUint32(nil, n)}
 }

@@ -17,8 +17,7 @@ import (
 func (m *Meter) SubscriptionWriter(c access.Caller, prefix string) feed.Writer {
 	limit := c.Limits.Subscriptions
 	full := func() (bool, error) {
-		held := 0
-		err := m.book.Scan(book.Prefix(prefix), func(string, []byte) bool { held++; return held < limit })
+		held, err := m.book.Count(prefix)
 		return held >= limit, err
 	}
 	return func(ctx context.Context, key string, value []byte, amend func(*book.Txn) error) (bool, error) {
