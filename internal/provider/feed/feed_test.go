@@ -69,6 +69,7 @@ func (r *rig) write(ctx context.Context, key string, value []byte, amend func(*b
 	if value == nil {
 		txn = book.Txn{Deletes: []string{key}}
 	}
+	require.NoError(r.t, r.config.Index.Barrier(ctx))
 	require.NoError(r.t, amend(&txn))
 	return existed, r.config.Book.Do(ctx, txn)
 }

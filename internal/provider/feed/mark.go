@@ -65,11 +65,8 @@ func decodeMark(value []byte) (mark, error) {
 
 func newName() uint64 { return rand.Uint64() | 1 }
 
-// newMark marks the present.
-func (f *Feed) newMark(ctx context.Context) (mark, error) {
-	err := f.config.Index.Barrier(ctx)
-	return mark{place: *f.ring.Load().head.Load(), name: newName()}, err
-}
+// markHere marks the present. It must follow a barrier of the index.
+func (f *Feed) markHere() mark { return mark{place: *f.ring.Load().head.Load(), name: newName()} }
 
 func (m mark) of(operator string) book.Put {
 	return book.Put{Key: markPrefix + operator, Value: m.append(nil)}

@@ -138,7 +138,7 @@ func decode(key string, value []byte) (s *Subscription, err error) {
 }
 
 // Writer puts a record in the book, or deletes it if value is nil. It lets amend change each transaction that it tries,
-// which fails if the record has been written since before amend began.
+// which fails if the record has been written since before a barrier of the index. That barrier comes before amend.
 type Writer func(ctx context.Context, key string, value []byte, amend func(*book.Txn) error) (existed bool, err error)
 
 // KeysOf is how the keys of all of an operator's subscriptions start.
@@ -187,7 +187,10 @@ func (f *Feed) takeAway(ctx context.Context, txn *book.Txn, operator, key string
 			return mark{place: never, name: newName()}, err
 		}
 		latest, damage := decodeMark(value)
-		now, err := f.newMark(ctx)
+		if !f.ring.Load().knows(latest.place) { // The operator's mark may be newer than the writer's barrier.
+			err = f.config.Index.Barrier(ctx)
+		}
+		now := f.markHere()
 		if damage != nil {
 			latest = now
 		}
@@ -196,9 +199,9 @@ func (f *Feed) takeAway(ctx context.Context, txn *book.Txn, operator, key string
 	if old, err := decode(key, current); err == nil && area != nil && bytes.Equal(old.Area.AppendBinary(nil), area.AppendBinary(nil)) {
 		return old.origin, nil
 	}
-	taken, err := f.newMark(ctx)
+	taken := f.markHere()
 	txn.Puts = append(txn.Puts, taken.of(operator))
-	return origin(taken.place, taken), err
+	return origin(taken.place, taken), nil
 }
 
 // Delete removes a subscription, if there is one, so a repeat succeeds too.
@@ -248,10 +251,10 @@ func (f *Feed) List(ctx context.Context, operator, after string, visit func(*Sub
 func (f *Feed) sweep(ctx context.Context) error {
 	for expired := f.expired(f.config.Now()); len(expired) > 0; {
 		var txn book.Txn
-		taken, err := f.newMark(ctx)
-		if err != nil {
+		if err := f.config.Index.Barrier(ctx); err != nil {
 			return err
 		}
+		taken := f.markHere()
 		taken.expired = true
 		marked := map[string]bool{}
 		batch := expired[:min(len(expired), sweepBatch)]
