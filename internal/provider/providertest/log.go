@@ -24,6 +24,7 @@ type group struct {
 	members []*Log
 	ordered uint64 // entries, on every branch
 	undos   int
+	slow    sync.WaitGroup // commands that are on their way
 	// forgotten is how many entries' branches no node knows.
 	forgotten uint64
 	// While weak, only so many entries, and the index up to that cursor, are certified.
@@ -57,7 +58,7 @@ func (e *entry) Wait(ctx context.Context) (any, error) {
 // Log is one node's view of a log. With no fault set, a command is applied at
 // every node before Submit returns.
 type Log struct {
-	barrierTakes atomic.Int64
+	barrierTakes, commandTakes atomic.Int64
 
 	group   *group
 	party   string
@@ -188,6 +189,13 @@ func (l *Log) SubmitSince(undos int, command []byte, _ replica.Class) (replica.P
 		ended.result <- nil
 		return ended, nil
 	}
+	if takes := time.Duration(l.commandTakes.Load()); takes > 0 {
+		l.group.slow.Go(func() {
+			time.Sleep(takes)
+			l.change(func() { l.group.order(e) })
+		})
+		return e, nil
+	}
 	if l.group.order(e); fate == LoseAnswer {
 		return &entry{}, nil
 	}
@@ -220,6 +228,9 @@ func (l *Log) Relieve(string) {}
 
 // SlowBarriers makes each barrier take so long, as it does while a log elects a leader.
 func (l *Log) SlowBarriers(takes time.Duration) { l.barrierTakes.Store(int64(takes)) }
+
+// SlowCommands makes each command take so long to be ordered.
+func (l *Log) SlowCommands(takes time.Duration) { l.commandTakes.Store(int64(takes)) }
 
 // Barriers counts the calls of Barrier.
 func (l *Log) Barriers() int {

@@ -143,7 +143,11 @@ func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, priv
 	require.NoError(t, err)
 	machine, err := book.OpenMachine(book.Options{Dir: "book", FS: vfs.NewMem(), Roster: roster})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, machine.Close()) })
+	t.Cleanup(func() {
+		shared.slow.Wait()
+		private.slow.Wait()
+		require.NoError(t, machine.Close())
+	})
 	n := &Node{
 		Name: name, Index: x, IndexLog: shared.join(id, x, seat), BookLog: private.join("0", machine, seat),
 		Credentials: client.PoolCredentials{Operator: id + "-operator", Emergency: id + "-emergency", Provider: id + "-provider"},

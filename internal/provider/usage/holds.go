@@ -6,12 +6,14 @@ package usage
 // writes a hold there, with what it asks for. It then counts the operator's live flights and the holds
 // that came before its own. Once it has its verdict it releases the hold, and says how far the pool's
 // log had come. Each node counts the hold until its own index is that far, and so shows the outcome.
+// Far from its limits, one hold stands for many filings (standing.go).
 
 import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"maps"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +33,8 @@ const (
 	holdLife = 20 * time.Second
 	// holdPatience is how long a filing that only holds stand in the way of waits for their outcomes.
 	holdPatience = time.Second
+	// releaseBatch is the most holds that one transaction releases.
+	releaseBatch = 64
 )
 
 type holdRecord struct {
@@ -38,7 +42,22 @@ type holdRecord struct {
 	ID       index.ID `json:"reservation"`
 	M2Hours  int64    `json:"m2_hours"`
 	Bytes    int64    `json:"bytes"`
+	// Flights is set in a standing hold, which has no ID.
+	Flights int64 `json:"flights,omitempty"`
 }
+
+func (r holdRecord) isStanding() bool { return r.Flights > 0 }
+
+func (r holdRecord) share() share { return share{max(r.Flights, 1), r.M2Hours, r.Bytes} }
+
+func (r holdRecord) save(key string, urgent bool) book.Txn {
+	value, _ := json.Marshal(r) // It holds only text and numbers.
+	return book.Txn{Puts: []book.Put{{Key: key, Value: value}}, Urgent: urgent}
+}
+
+// errRoomInDoubt is for a filing that only a standing hold is in the way of. What was drawn on that is not yet known.
+var errRoomInDoubt = fail.New(http.StatusServiceUnavailable, "no_majority",
+	"the operator is near a limit, and one of the provider's nodes has yet to say what it has filed; nothing was proposed, so try again")
 
 type holdRelease struct {
 	Key string `json:"key"`
@@ -59,33 +78,77 @@ type hold struct {
 type holds struct {
 	mu    sync.Mutex
 	turns uint64
-	byKey map[string]hold
+	byKey map[string]*hold
+	// byOperator has the same holds.
+	byOperator map[string]*operatorHolds
+	// standing has this node's own standing holds by operator, oldest first.
+	standing map[string][]*standingHold
 
 	// astray is this node's alone, and needs the lock of its tally.
 	astray []*astrayHold
 }
 
+type operatorHolds struct {
+	byKey map[string]*hold
+	// sum is always that of their shares.
+	sum share
+}
+
+// add needs mu.
+func (h *holds) add(key string, value []byte, turn uint64) {
+	next := &hold{turn: turn, arrived: time.Now()}
+	if h.byKey[key] != nil || json.Unmarshal(value, &next.holdRecord) != nil {
+		return
+	}
+	of := h.byOperator[next.Operator]
+	if of == nil {
+		of = &operatorHolds{byKey: map[string]*hold{}}
+		h.byOperator[next.Operator] = of
+	}
+	h.byKey[key], of.byKey[key], of.sum = next, next, of.sum.plus(next.share(), +1)
+	h.followStanding(key, next.holdRecord)
+}
+
+// forget needs mu.
+func (h *holds) forget(key string, held *hold) {
+	of := h.byOperator[held.Operator]
+	of.sum = of.sum.plus(held.share(), -1)
+	delete(h.byKey, key)
+	delete(of.byKey, key)
+	if len(of.byKey) == 0 {
+		delete(h.byOperator, held.Operator)
+	}
+}
+
+// sum returns what all of an operator's holds ask for, in a time that does not grow with them.
+func (h *holds) sum(operator string) share {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if of := h.byOperator[operator]; of != nil {
+		return of.sum
+	}
+	return share{}
+}
+
 func (m *Meter) watchHolds() (stop func()) {
 	h := &m.tally.holds
-	h.byKey = map[string]hold{}
-	add := func(key string, value []byte, turn uint64) bool {
-		next := hold{turn: turn, arrived: time.Now()}
-		if _, known := h.byKey[key]; !known && json.Unmarshal(value, &next.holdRecord) == nil {
-			h.byKey[key] = next
-		}
-		return true
-	}
+	h.byKey, h.byOperator, h.standing = map[string]*hold{}, map[string]*operatorHolds{}, map[string][]*standingHold{}
 	return m.book.Watch(holdsPrefix, func(e book.Event) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		var release holdRelease
 		switch {
 		case e.Reset: // A book that cannot be read stops the node.
-			_ = m.book.Scan(book.Prefix(holdPrefix), func(key string, value []byte) bool { return add(key, value, 0) })
+			_ = m.book.Scan(book.Prefix(holdPrefix), func(key string, value []byte) bool { h.add(key, value, 0); return true })
+			for _, own := range h.standing { // The book may have lost them.
+				for _, s := range own {
+					s.advance(closed)
+				}
+			}
 		case e.Deleted:
 		case strings.HasPrefix(e.Key, holdPrefix):
 			h.turns++
-			add(e.Key, e.Value, h.turns)
+			h.add(e.Key, e.Value, h.turns)
 		case json.Unmarshal(e.Value, &release) == nil:
 			h.release(release)
 		}
@@ -96,102 +159,128 @@ func (m *Meter) watchHolds() (stop func()) {
 func (h *holds) release(r holdRelease) {
 	if held, known := h.byKey[r.Key]; known {
 		held.releasedAt = max(r.Seq, 1)
-		h.byKey[r.Key] = held
 	}
 }
 
-// before returns what an operator's holds from before the one with this key ask for, by flight.
+// underWay is what some holds ask for.
+type underWay struct {
+	byFlight map[index.ID]share
+	standing share
+}
+
+// before returns what an operator's holds from before the one with this key ask for.
 // It leaves out those whose outcomes an index shows once it has applied seq.
-func (h *holds) before(key, operator string, seq uint64) map[index.ID]share {
-	return h.asked(operator, seq, func(other string, held hold) bool {
-		own := h.byKey[key].turn
-		return other != key && (held.turn < own || own == 0)
+func (h *holds) before(key, operator string, seq uint64) underWay {
+	return h.asked(operator, seq, func(other string, held *hold) bool {
+		own := h.byKey[key]
+		return other != key && (own == nil || own.turn == 0 || held.turn < own.turn)
 	})
 }
 
 // lingering is before for a dry run. It counts only the holds that a filing would not wait out, as of one that got no verdict.
-func (h *holds) lingering(operator string, seq uint64) map[index.ID]share {
-	return h.asked(operator, seq, func(_ string, held hold) bool { return time.Since(held.arrived) >= holdPatience })
+func (h *holds) lingering(operator string, seq uint64) underWay {
+	return h.asked(operator, seq, func(_ string, held *hold) bool { return !held.isStanding() && time.Since(held.arrived) >= holdPatience })
 }
 
-func (h *holds) asked(operator string, seq uint64, counts func(key string, held hold) bool) map[index.ID]share {
+func (h *holds) asked(operator string, seq uint64, counts func(key string, held *hold) bool) underWay {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	asked := map[index.ID]share{}
-	for key, held := range h.byKey {
-		if held.Operator == operator && !held.shownBy(seq) && counts(key, held) {
-			asked[held.ID] = asked[held.ID].atLeast(share{1, held.M2Hours, held.Bytes})
+	asked := underWay{byFlight: map[index.ID]share{}}
+	of := h.byOperator[operator]
+	if of == nil {
+		return asked
+	}
+	for key, held := range of.byKey {
+		switch {
+		case held.shownBy(seq), !counts(key, held):
+		case held.isStanding():
+			asked.standing = asked.standing.plus(held.share(), +1)
+		default:
+			asked.byFlight[held.ID] = asked.byFlight[held.ID].atLeast(held.share())
 		}
 	}
 	return asked
 }
 
-func (h hold) shownBy(seq uint64) bool { return h.releasedAt != 0 && h.releasedAt <= seq }
+func (h *hold) shownBy(seq uint64) bool { return h.releasedAt != 0 && h.releasedAt <= seq }
 
 // dropHolds forgets the holds that no longer count, and releases those that nobody else has.
 func (m *Meter) dropHolds() {
 	h, seq := &m.tally.holds, m.index.Seq()
-	var abandoned []string
+	done := h.spentStanding(false)
 	h.mu.Lock()
-	maps.DeleteFunc(h.byKey, func(key string, held hold) bool {
-		lapsed := time.Since(held.arrived) > holdLife
-		if lapsed && held.releasedAt == 0 {
-			abandoned = append(abandoned, key)
+	now := time.Now()
+	for key, held := range h.byKey {
+		life := holdLife
+		if held.isStanding() {
+			life += standingUse
 		}
-		return lapsed || held.shownBy(seq)
-	})
+		lapsed := now.Sub(held.arrived) > life
+		if lapsed && held.releasedAt == 0 {
+			done = append(done, key)
+		}
+		if lapsed || held.shownBy(seq) {
+			h.forget(key, held)
+		}
+	}
 	h.mu.Unlock()
-	for _, key := range abandoned {
-		m.releaseHold(key)
+	for keys := range slices.Chunk(done, releaseBatch) {
+		m.releaseHolds(keys...)
 	}
 }
 
-// releaseHold tells every node to count a hold only until its index is as far as this one's.
-// If that word is lost, the hold lapses.
-func (m *Meter) releaseHold(key string) {
-	done, h := holdRelease{key, m.index.Seq()}, &m.tally.holds
-	value, _ := json.Marshal(done)
-	h.mu.Lock()
-	h.release(done)
-	h.mu.Unlock()
-	_, _ = m.book.Submit(book.Txn{Deletes: []string{key}, Puts: []book.Put{{Key: releaseKey, Value: value}}, Urgent: true})
+// releaseHolds tells every node to count some holds only until its index is as far as this one's.
+// If that word is lost, they lapse. It returns nil if the word was not sent.
+func (m *Meter) releaseHolds(keys ...string) *book.Pending {
+	txn, seq, h := book.Txn{Deletes: keys, Urgent: true}, m.index.Seq(), &m.tally.holds
+	for _, key := range keys {
+		done := holdRelease{key, seq}
+		value, _ := json.Marshal(done)
+		txn.Puts = append(txn.Puts, book.Put{Key: releaseKey, Value: value})
+		h.mu.Lock()
+		h.release(done)
+		h.mu.Unlock()
+	}
+	sent, _ := m.book.Submit(txn)
+	return sent
 }
 
 // takeHold holds a filing's share until release is called, or refuses it.
 // If the filing may still land by then, its hold is left to lapse.
 func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, priority int, asked share) (release func(), err error) {
-	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
-	if err := m.proposer.AwaitPresent(ctx); err != nil {
-		return nil, fail.Explain(err)
-	}
 	key := holdPrefix + rand.Text()
-	value, _ := json.Marshal(holdRecord{c.Operator, id, asked.m2Hours, asked.bytes}) // It holds only text and numbers.
-	pending, err := m.book.Submit(book.Txn{Puts: []book.Put{{Key: key, Value: value}}, Urgent: priority > 0})
+	saved, err := m.book.Submit(holdRecord{Operator: c.Operator, ID: id, M2Hours: asked.m2Hours, Bytes: asked.bytes}.save(key, priority > 0))
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	release = func() {
 		if !attempts.MayStillLand(ctx) {
-			m.releaseHold(key)
+			m.releaseHolds(key)
 		}
 	}
-	if err := pending.Wait(ctx); err != nil {
-		m.releaseHold(key)
+	if err := saved.Wait(ctx); err != nil {
+		m.releaseHolds(key)
 		return nil, fail.Unavailable(fail.TheBook, err)
+	}
+	if m.isFarFromLimits(c) {
+		return release, nil
 	}
 	for began, fresh := time.Now(), false; ; attempts.Pause(ctx, 10*time.Millisecond) {
 		// The holds are read first, so that none passes unseen from them to the index.
-		err := m.checkLimits(c, id, priority, asked, m.tally.holds.before(key, c.Operator, m.index.Seq()))
+		others := m.tally.holds.before(key, c.Operator, m.index.Seq())
+		err := m.checkLimits(c, id, priority, asked, others)
 		switch {
 		case err == nil:
 			return release, nil
 		case !fresh: // This node may not yet have heard of a cancellation.
 			fresh, err = true, m.logs.Fresh(ctx)
-		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, nil) == nil:
+		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, underWay{}) == nil:
 			err = nil
+		case m.checkLimits(c, id, priority, asked, underWay{byFlight: others.byFlight}) == nil:
+			err = errRoomInDoubt
 		}
 		if err != nil {
-			m.releaseHold(key)
+			m.releaseHolds(key)
 			return nil, err
 		}
 	}

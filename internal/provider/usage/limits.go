@@ -22,6 +22,13 @@ func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, p
 	} else if c.Limits == (client.Limits{}) {
 		return func() {}, nil
 	}
+	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
+	if err := m.proposer.AwaitPresent(ctx); err != nil {
+		return nil, fail.Explain(err)
+	}
+	if release, err := m.drawOnStanding(ctx, c, asked); release != nil || err != nil {
+		return release, err
+	}
 	return m.takeHold(ctx, c, id, priority, asked)
 }
 
@@ -51,12 +58,12 @@ func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, p
 		}
 		asked = asked.atLeast(share{m2Hours: m2Hours, bytes: index.Stored(plan)})
 	}
-	if m.checkLimits(c, id, priority, asked, nil) != nil {
+	if m.checkLimits(c, id, priority, asked, underWay{}) != nil {
 		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
 		if err := m.logs.Fresh(ctx); err != nil {
 			return asked, err
 		}
-		if err := m.checkLimits(c, id, priority, asked, nil); err != nil {
+		if err := m.checkLimits(c, id, priority, asked, underWay{}); err != nil {
 			return asked, err
 		}
 	}
@@ -74,7 +81,7 @@ func (m *Meter) holdsVolumeOf(id index.ID, km2 float64) bool {
 }
 
 // checkLimits refuses a filing that would pass a limit, on top of its operator's live flights and of what others ask for.
-func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked share, others map[index.ID]share) (err error) {
+func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked share, others underWay) (err error) {
 	passes := func(was, will, limit int64) bool {
 		return limit > 0 && will > max(was, index.Allowance(limit, priority))
 	}
@@ -91,7 +98,8 @@ func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked sh
 		}
 		own := u.flights[id].astray // An intent may come back with the sky that it has.
 		was.m2Hours += own + max(0, u.astray[c.Operator]+u.holds.astrayWith(&astrayHold{operator: c.Operator})-own-astrayRoom(c.Limits))
-		for other, held := range others {
+		was = was.plus(others.standing, +1)
+		for other, held := range others.byFlight {
 			if other != id { // An earlier try's hold is no grant, so it excuses nothing.
 				was = was.plus(live(other), -1).plus(live(other).atLeast(held), +1)
 			}

@@ -3,7 +3,7 @@
 // The pool's quota is the whole provider's, so one operator could use it up for all the others. The index
 // cannot stop that, since it must not learn whose a flight is. But the index knows what each flight holds
 // and the book knows whose it is, so each node's Meter counts the live flights for itself, and refuses
-// a filing before it is proposed (limits.go). Filings that are under way are counted by their holds (holds.go).
+// a filing before it is proposed (limits.go). Filings that are under way are counted by holds (holds.go, standing.go).
 package usage
 
 import (
@@ -59,6 +59,8 @@ type share struct{ flights, m2Hours, bytes int64 }
 func (s share) plus(t share, sign int64) share {
 	return share{s.flights + sign*t.flights, s.m2Hours + sign*t.m2Hours, s.bytes + sign*t.bytes}
 }
+
+func (s share) covers(t share) bool { return s.atLeast(t) == s }
 
 func (s share) atLeast(t share) share {
 	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours), max(s.bytes, t.bytes)}
@@ -176,7 +178,7 @@ func (m *Meter) Start(ctx context.Context, duties *attempts.Duties) (stop func()
 	unwatchHolds := m.watchHolds()
 	duties.Every(ctx, recountInterval, func() { m.withTally(func(*tally) {}); m.dropHolds() })
 	duties.Every(ctx, filedInterval, func() { m.saveFiled(ctx) })
-	return func() { unobserve(); unwatch(); unwatchHolds() }
+	return func() { m.leaveStanding(); unobserve(); unwatch(); unwatchHolds() }
 }
 
 // withTally recounts the flights that have changed, and then calls use under the lock.
