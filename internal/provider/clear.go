@@ -103,8 +103,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return nil, false, err
 	}
-	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit(), replaces: r.IfMatch != ""}
-	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), r.fingerprint(p.secret, id)
+	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}}, commit: *r.commit(), replaces: r.IfMatch != ""}
+	a.commit.ID, a.commit.Source, a.commit.IfMatch = id, index.FromFlight, ifMatch(r.IfMatch)
+	a.setRequest(r)
 	if keepsDetails && r.IfMatch == "*" {
 		a.ofAnyVersion = r
 	}
@@ -139,7 +140,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		}
 		return nil, false, p.refusal(ctx, v, &a.commit, r)
 	}
-	if !a.replaces && a.saved.Wait(ctx) != nil {
+	if a.saving != nil && a.saving.Wait(ctx) != nil {
 		return nil, false, unknownOutcome()
 	}
 	f, err = p.afterVerdict(ctx, t, flight, v)
@@ -155,7 +156,7 @@ func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (
 		if e == nil {
 			return false, nil
 		}
-		record, err := p.records.Version(id, e.Fingerprint)
+		record, err := p.recordOf(e)
 		if err != nil {
 			return false, unavailable(theBook, err)
 		} else if record == nil {
@@ -196,7 +197,7 @@ type filing struct {
 	p      *Provider
 	record records.Record
 	commit index.Commit
-	saved  *book.Pending // the latest attempt's draft
+	saving *book.Pending // the latest attempt's draft, unless that is known to be saved
 	// replaces says that the request is a change.
 	replaces bool
 	// ofAnyVersion is the request, if it keeps the details of whichever version it replaces.
@@ -205,8 +206,7 @@ type filing struct {
 	keyIsCostly bool
 }
 
-// verdict makes attempts until one has a final verdict. If that is OK, a.saved is the
-// draft of the same attempt, which the book may not have saved yet unless the request is a change.
+// verdict makes attempts until one has a final verdict. If that is OK, a.saving is of the same attempt.
 func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	defer a.p.index.EndWrite()
 	if err := a.p.beginWrite(ctx, classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
@@ -234,12 +234,12 @@ func (a *filing) retakeDetails(ctx context.Context) error {
 	}
 	r, err := a.p.keepingDetails(ctx, a.commit.ID, *a.ofAnyVersion)
 	if err == nil {
-		a.record.Details, a.commit.Fingerprint = r.Details, r.fingerprint(a.p.secret, a.commit.ID)
+		a.setRequest(r)
 	}
 	return err
 }
 
-// save starts saving an attempt's draft, waits for that if it is of a change, and puts the commit on the same basis. behind says
+// save starts saving an attempt's draft, waits for that if it changes the details, and puts the commit on the same basis. behind says
 // that the index found this node's archive out of date at the attempt before.
 func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
@@ -250,9 +250,9 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	commit.Basis, commit.ArchivedThrough = basis, watermark
 	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
 	txn.Urgent = commit.Priority > 0
-	a.saved, err = p.book.Submit(txn)
-	if err == nil && a.replaces { // A crash must not leave the flight with neither its old details nor its new.
-		err = a.saved.Wait(ctx)
+	a.saving, err = p.book.Submit(txn)
+	if err == nil && a.changesDetails() {
+		err, a.saving = a.saving.Wait(ctx), nil
 	}
 	if err != nil {
 		return unavailable(theBook, err)

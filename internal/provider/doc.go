@@ -16,9 +16,10 @@
 //  1. It derives the reservation's id from the operator's name for the flight, and a
 //     fingerprint from the request, both with the provider's secret (package secret). Every
 //     sibling derives the same, so a repeat is recognised at any of them.
-//  2. It counts the plan against the operator's limits (package usage).
+//  2. It counts the plan against the operator's limits (package usage). That waits for the book
+//     only near a limit, or if the operator has filed nothing at this node of late.
 //  3. It makes an attempt. It sends the details to the book as a draft (package records).
-//     Without waiting for that, it looks up in its own copy of the index the tokens of all
+//     Without waiting for that, unless it changes them (details.go), it looks up in its own copy of the index the tokens of all
 //     that the plan overlaps, and proposes a commit with them to the pool's log (decide.go,
 //     package attempts). It takes no barrier of the index first.
 //  4. Every node applies the commit at the same place in the log, and the index gives each

@@ -103,7 +103,7 @@ func (p *Provider) find(ctx context.Context, id index.ID) (*index.Entry, error) 
 func (p *Provider) owns(e *index.Entry) bool { return records.IsFlightOf(p.id, e) }
 
 func (p *Provider) withDetails(ctx context.Context, flight string, e *index.Entry) (*Flight, error) {
-	record, err := p.records.Version(e.ID, e.Fingerprint)
+	record, err := p.recordOf(e)
 	if err != nil {
 		return nil, unavailable(theBook, err)
 	}

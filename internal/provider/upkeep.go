@@ -171,7 +171,13 @@ var errIndexReplaced = errors.New("the index was replaced during a duty")
 func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string, error) {
 	// No attempt below this floor can land after the entries are read.
 	lineage, floor := p.Lineage(), p.index.Floor()
-	txn, next, err := p.records.Sweep(from, func(d records.Draft) (records.Fate, error) { return p.judge(d, floor) })
+	txn, next, err := p.records.Sweep(from, func(d records.Draft, details []byte) (records.Fate, records.Draft, error) {
+		fate, replacedBy, err := p.judge(d, floor)
+		if replacedBy != nil {
+			return p.judgeReplaced(details, replacedBy)
+		}
+		return fate, records.Draft{}, err
+	})
 	if err != nil || len(txn.Deletes) == 0 {
 		return txn, next, err
 	}
@@ -186,37 +192,51 @@ func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string
 }
 
 // judge says what the sweep should do with a draft. No attempt with a basis below floor can still land.
-func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
+// If the draft is dead because another version of its flight counts, it returns that version too.
+func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, *index.Entry, error) {
 	e, match := p.index.Get(d.ID), records.Current
 	if e == nil || !p.owns(e) {
 		forgotten := p.index.Forgotten(p.id)
 		watermark, closed, err := p.lookInArchive(d.ID)
 		if err != nil || watermark < forgotten {
-			return records.Undecided, err
+			return records.Undecided, nil, err
 		}
 		e, match = closed, records.Final
 	}
 	switch {
 	case e != nil && e.Fingerprint == d.Fingerprint:
-		return match, nil
+		return match, nil, nil
 	case d.Basis >= floor:
-		return records.Undecided, nil
+		return records.Undecided, nil, nil
 	}
 	// An undo could bring back any version of a flight that is not certified, or show the one that was told.
 	told, err := p.records.Told(d.ID)
 	switch {
 	case err != nil:
-		return records.Undecided, err
+		return records.Undecided, nil, err
 	case told == nil && e == nil:
-		return records.Dead, nil
+		return records.Dead, nil, nil
 	case told == nil && p.certified(e):
-		// This draft may be all that says whose the flight is.
-		if current, err := p.records.Version(e.ID, e.Fingerprint); current == nil {
-			return records.Outlived, err
-		}
-		return records.Dead, nil
+		return records.Dead, e, nil
 	case e != nil && match == records.Final && told != nil && told.Loss != records.NothingLost:
-		return records.Final, nil
+		return records.Final, nil, nil
 	}
-	return records.Undecided, nil
+	return records.Undecided, nil, nil
+}
+
+// judgeReplaced is judge for a dead draft with some details, of a flight whose version e counts.
+func (p *Provider) judgeReplaced(details []byte, e *index.Entry) (records.Fate, records.Draft, error) {
+	own := records.Draft{ID: e.ID, Fingerprint: e.Fingerprint, Basis: e.PlannedOn}
+	if p.secret.Covers(e.ID, e.Fingerprint, details) {
+		// The draft of an earlier, refused attempt at e would not do, since a late sweep may yet delete that.
+		if saved, err := p.records.Has(own); !saved {
+			return records.Inherited, own, err
+		}
+		return records.Dead, own, nil
+	}
+	// This draft may be all that says whose the flight is.
+	if current, err := p.recordOf(e); current == nil {
+		return records.Outlived, own, err
+	}
+	return records.Dead, own, nil
 }

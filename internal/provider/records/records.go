@@ -72,6 +72,13 @@ func decodeRecord(value []byte) Record {
 	return Record{Name{string(operator), string(flight)}, details}
 }
 
+// detailsOf is decodeRecord for the details alone, and does not allocate.
+func detailsOf(value []byte) []byte {
+	_, rest, _ := bytes.Cut(value, []byte{0})
+	_, details, _ := bytes.Cut(rest, []byte{0})
+	return details
+}
+
 // Draft names one attempt to commit a plan.
 type Draft struct {
 	ID          index.ID
@@ -79,9 +86,13 @@ type Draft struct {
 	Basis       uint64
 }
 
+func (d Draft) key() string {
+	return draftPrefix + string(d.ID[:]) + string(d.Fingerprint[:]) + string(number(d.Basis))
+}
+
 // Save returns the transaction that saves the attempt's record.
 func (d Draft) Save(r Record) book.Txn {
-	key := draftPrefix + string(d.ID[:]) + string(d.Fingerprint[:]) + string(number(d.Basis))
+	key := d.key()
 	return book.Txn{Puts: []book.Put{{Key: key, Value: r.encode()}, {Key: r.listKey() + key[draftVersionAt:]}}}
 }
 
@@ -104,11 +115,22 @@ type Store struct{ Book *book.Book }
 
 // Version returns the record of one version of a flight, or nil.
 func (s Store) Version(id index.ID, version index.Fingerprint) (*Record, error) {
-	return s.first(string(id[:]) + string(version[:]))
+	return s.first(string(id[:])+string(version[:]), nil)
 }
 
 // Any returns a record of any version of a flight, or nil.
-func (s Store) Any(id index.ID) (*Record, error) { return s.first(string(id[:])) }
+func (s Store) Any(id index.ID) (*Record, error) { return s.first(string(id[:]), nil) }
+
+// With returns a record of any version of a flight whose details are wanted, or nil.
+func (s Store) With(id index.ID, wanted func(details []byte) bool) (*Record, error) {
+	return s.first(string(id[:]), wanted)
+}
+
+// Has reports whether an attempt's draft is saved.
+func (s Store) Has(d Draft) (bool, error) {
+	_, found, err := s.Book.Get(d.key())
+	return found, err
+}
 
 // WatchNames calls named whenever a flight gains a record, and reset when any may have. Both must be brief.
 func (s Store) WatchNames(named func(id index.ID, operator string), reset func()) (stop func()) {
@@ -124,10 +146,13 @@ func (s Store) WatchNames(named func(id index.ID, operator string), reset func()
 	return func() { drafts(); kept() }
 }
 
-// first looks at drafts before kept records, since a record moves only that way.
-func (s Store) first(suffix string) (record *Record, err error) {
+// first looks at drafts before kept records, since a record moves only that way. wanted may be nil.
+func (s Store) first(suffix string, wanted func(details []byte) bool) (record *Record, err error) {
 	for _, prefix := range [...]string{draftPrefix, keptPrefix} {
 		err = s.Book.Scan(book.Prefix(prefix+suffix), func(_ string, value []byte) bool {
+			if wanted != nil && !wanted(detailsOf(value)) {
+				return true
+			}
 			record = new(decodeRecord(bytes.Clone(value)))
 			return false
 		})

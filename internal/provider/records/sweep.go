@@ -17,6 +17,7 @@ const (
 	Dead                  // it does not count, and its attempt can never land
 	Final                 // the archive holds its version
 	Outlived              // it is Dead, but its flight exists, and has no record of the version that counts
+	Inherited             // it is Dead, but has the details of the version that counts, whose own draft is missing
 )
 
 // sweepDrafts is the most drafts that one step of a sweep looks at.
@@ -24,7 +25,8 @@ const sweepDrafts = 4096
 
 // Sweep judges the drafts after the one named by from, which is "" at first. It
 // returns what to do about them, and where to go on, which is "" at the end.
-func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn, next string, err error) {
+// With Inherited, judge also returns the missing draft.
+func (s Store) Sweep(from string, judge func(d Draft, details []byte) (Fate, Draft, error)) (txn book.Txn, next string, err error) {
 	var seen, size int
 	var previous string // the last Current draft
 	var failure error
@@ -37,7 +39,8 @@ func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn
 			return false
 		}
 		var fate Fate
-		fate, failure = judge(parseDraft(key))
+		var heir Draft
+		fate, heir, failure = judge(parseDraft(key), detailsOf(value))
 		switch fate {
 		case Current:
 			// Of a version's drafts, the one with the highest basis is judged dead last.
@@ -54,6 +57,10 @@ func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn
 			drop(key, value)
 		case Outlived:
 			txn.Puts = append(txn.Puts, KeepName(parseDraft(key).ID, decodeRecord(value).Name)...)
+			drop(key, value)
+		case Inherited:
+			txn.Puts = append(txn.Puts, heir.Save(decodeRecord(value)).Puts...)
+			size += len(value)
 			drop(key, value)
 		case Dead:
 			drop(key, value)

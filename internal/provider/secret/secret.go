@@ -34,6 +34,7 @@ const (
 	useCall
 	useSeal
 	useCredentialID
+	useDetails
 )
 
 // Secret derives everything that must be the same at all of a provider's nodes
@@ -79,6 +80,20 @@ func (s *Secret) Fingerprint(id index.ID, priority int, windowUS int64, plan *ge
 		return append(b, details...)
 	})
 	return index.Fingerprint(sum[:])
+}
+
+// Covering returns the fingerprint of a flight's request. Its first half is that of the plain Fingerprint. Its second
+// half names the details. That depends on the first, so rivals cannot tell whether a change has kept them.
+func (s *Secret) Covering(id index.ID, plain index.Fingerprint, details []byte) index.Fingerprint {
+	const half = len(plain) / 2
+	sum := s.sum(useDetails, func(b []byte) []byte { return append(append(append(b, id[:]...), plain[:half]...), details...) })
+	copy(plain[half:], sum[:])
+	return plain
+}
+
+// Covers reports whether a flight's fingerprint is of a request with these details. One of an earlier release covers none.
+func (s *Secret) Covers(id index.ID, f index.Fingerprint, details []byte) bool {
+	return s.Covering(id, f, details) == f
 }
 
 // EndSecret differs for each plan that is granted, so one that has been revealed cannot end a later one.
