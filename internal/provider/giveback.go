@@ -23,12 +23,29 @@ const worthGivingBack = 5 * second
 
 // GiveBack is Report for a report that gives back. With a margin above zero, it also tightens the times of what lies ahead.
 func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (Tracking, error) {
+	if e := p.localFlight(c, flight); e != nil {
+		answered := false
+		t, err := p.giveBack(ctx, e, at, marginUS, func(ctx context.Context, e *index.Entry, r report) (t Tracking, err error) {
+			t, answered, err = p.trackAtOnce(ctx, e, r)
+			return t, err
+		})
+		if answered {
+			return t, err
+		}
+	}
 	e, err := p.freshFlight(ctx, c, flight)
 	if err != nil {
 		return Tracking{}, err
 	}
+	return p.giveBack(ctx, e, at, marginUS, p.track)
+}
+
+// giveBack hands track a report that gives back some of e.
+func (p *Provider) giveBack(ctx context.Context, e *index.Entry, at Position, marginUS int64,
+	track func(context.Context, *index.Entry, report) (Tracking, error),
+) (Tracking, error) {
 	telling, unknown := p.beginTelling(ctx, e.ID)
-	t, err := p.track(ctx, e, report{Position: at, cuts: func(e *index.Entry) []index.Cut {
+	t, err := track(ctx, e, report{Position: at, cuts: func(e *index.Entry) []index.Cut {
 		// A new token would lift the flag of an undone flight, which only its operator may do.
 		if unknown != nil || isUndone(telling.told, e) {
 			return nil
@@ -39,7 +56,7 @@ func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Pos
 		}
 		return cuts
 	}})
-	if err == nil && unknown == nil && t.Entry.Token != e.Token {
+	if t.Entry != nil && unknown == nil && t.Entry.Token != e.Token {
 		_, err = telling.tell(ctx, &Flight{Entry: t.Entry})
 	}
 	return t, err

@@ -3,6 +3,9 @@ package provider
 // This file takes a drone's reports. The index keeps the drone's places, and alone decides its flight's
 // state and hazard (index/place.go). But it is given each position only roughly, so it is this node that
 // judges the exact one. A report that would change nothing is answered with no write.
+//
+// Such an answer comes from this node's copy, so it needs a barrier. A report that is logged needs none: its
+// verdict is fresh, and the index sends back one that was judged by a stale copy of its flight.
 
 import (
 	"cmp"
@@ -32,25 +35,44 @@ type report struct {
 	proof index.PassProof
 	// cuts, if it is not nil, returns what the report gives back of a flight.
 	cuts func(*index.Entry) []index.Cut
+	// pass is the one that it came with, if any.
+	pass []byte
 }
 
 // Report takes a position of the caller's own flight, whoever has custody.
 func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (Tracking, error) {
+	r := report{Position: at}
+	if t, answered, err := p.trackAtOnce(ctx, p.localFlight(c, flight), r); answered {
+		return t, err
+	}
 	e, err := p.freshFlight(ctx, c, flight)
 	if err != nil {
 		return Tracking{}, err
 	}
-	return p.track(ctx, e, report{Position: at})
+	return p.track(ctx, e, r)
+}
+
+// localFlight returns the caller's flight as far as this node has heard, or nil.
+func (p *Provider) localFlight(c Caller, flight string) *index.Entry {
+	if e := p.index.Get(p.brand.On(p.secret.FlightID(c.Operator, flight))); e != nil && p.owns(e) {
+		return e
+	}
+	return nil
 }
 
 // ReportWithPass takes a position of any provider's flight. It needs neither the home provider nor the book.
 func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (Tracking, error) {
+	raw, _ := base64.RawURLEncoding.DecodeString(pass) // PassOwner and admitPass refuse one that is malformed.
+	r := report{Position: at, pass: raw}
+	if _, good := p.PassOwner(id, pass); good {
+		if t, answered, err := p.trackAtOnce(ctx, p.index.Get(id), r); answered {
+			return t, err
+		}
+	}
 	e, err := p.admitPass(ctx, id, pass, index.Secret{})
 	if err != nil {
 		return Tracking{}, err
 	}
-	raw, _ := base64.RawURLEncoding.DecodeString(pass) // admitPass has read it.
-	r := report{Position: at}
 	if answersFor(p.id, e) {
 		t, err := p.track(ctx, e, r)
 		if refusal, _ := errors.AsType[*Error](err); refusal == nil || refusal.Code != notCustodianCode {
@@ -90,14 +112,54 @@ func errorOnLiveFlight(v *index.Verdict) error {
 	return verdictError(v)
 }
 
+// trackAtOnce logs a report with no barrier, if e shows that it needs a write. e may be stale, or nil.
+// Anything but a plain success is left unanswered, to be judged by a fresh copy, unless the pool has failed.
+func (p *Provider) trackAtOnce(ctx context.Context, e *index.Entry, r report) (_ Tracking, answered bool, _ error) {
+	t, sight := p.seemsToNeedWrite(e, r)
+	if sight == nil {
+		return Tracking{}, false, nil
+	}
+	if !answersFor(p.id, e) {
+		r.proof = index.ProvePass(r.pass, e.ID, p.id)
+	}
+	sight.Proof = r.proof
+	sight.RestOn(e)
+	v, err := p.decide(ctx, p.classOfReport(t), func(uint64, *index.Verdict) (index.Command, error) { return sight, nil },
+		func(*index.Verdict) bool { return false })
+	if err != nil || !v.Outcome.OK() {
+		return Tracking{}, err != nil, err
+	}
+	t.Entry = v.Entry
+	p.publishReport(t, r)
+	return t, true, nil
+}
+
+// seemsToNeedWrite returns the command that logs a report, or nil if e gives no cause for one, or any cause for doubt.
+func (p *Provider) seemsToNeedWrite(e *index.Entry, r report) (Tracking, *index.Sight) {
+	switch {
+	case e == nil, !r.isAdmittedBy(e), p.checkReport(r) != nil:
+		return Tracking{}, nil
+	case p.proposer.Starting(), !p.proposer.HasPresent():
+		return Tracking{}, nil
+	}
+	t, sight, needed, _ := p.judgeReport(e, r) // One that is refused is not needed.
+	if !needed || t.Doubt != "" {
+		return Tracking{}, nil
+	}
+	return t, sight
+}
+
+// isAdmittedBy reports whether a report has a flight's present pass, or needs none.
+func (r report) isAdmittedBy(e *index.Entry) bool {
+	return r.pass == nil || hashPass(r.pass) == e.PassHash
+}
+
 // track answers a report, and logs it first if that changes anything. e is fresh.
 func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Tracking, error) {
 	if err := p.proposer.AwaitPresent(ctx); err != nil {
 		return Tracking{}, Explain(err)
 	}
-	// The present may lag, so any clock may vouch for a date here. The index refuses one that the pool's clocks contradict.
-	latest := max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro())
-	if err := cmp.Or(r.check(p.proposer.Earliest(), latest), checkFlying(e)); err != nil {
+	if err := cmp.Or(p.checkReport(r), checkFlying(e)); err != nil {
 		return Tracking{}, err
 	}
 	t, sight, needed, err := p.judgeReport(cmp.Or(p.index.Get(e.ID), e), r)
@@ -107,11 +169,29 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Trackin
 	if err != nil {
 		return Tracking{}, err
 	}
+	p.publishReport(t, r)
+	return t, nil
+}
+
+func (p *Provider) checkReport(r report) error {
+	// The present may lag, so any clock may vouch for a date here. The index refuses one that the pool's clocks contradict.
+	return r.check(p.proposer.Earliest(), max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro()))
+}
+
+// publishReport passes on the exact position of a report that has been answered, unless that is doubted.
+func (p *Provider) publishReport(t Tracking, r report) {
 	if t.Doubt == "" {
-		p.notePosition(e.ID, r.Position)
+		p.notePosition(t.Entry.ID, r.Position)
 		p.sharePosition(t.Entry, r.Position, r.proof)
 	}
-	return t, nil
+}
+
+// classOfReport puts a report ahead of ordinary writes, unless nobody is kept waiting by it yet.
+func (p *Provider) classOfReport(t Tracking) replica.Class {
+	if e := t.Entry; t.Conforming && e.State == index.Activated && e.Places.BookedAt(p.now()+index.AnswerTime) {
+		return replica.Ordinary
+	}
+	return replica.Urgent
 }
 
 // judgeReport returns a report's answer as far as that is known, the command that logs it, and whether that is needed.
@@ -145,12 +225,8 @@ func (p *Provider) judgeReport(e *index.Entry, r report) (t Tracking, sight *ind
 
 // logReport orders a report that judgeReport has found to be needed. Each further try judges it by the flight as it is then.
 func (p *Provider) logReport(ctx context.Context, t Tracking, sight *index.Sight, r report) (Tracking, error) {
-	class, e := replica.Urgent, t.Entry
-	if t.Conforming && e.State == index.Activated && e.Places.BookedAt(p.now()+index.AnswerTime) {
-		class = replica.Ordinary // Nobody is kept waiting by it yet.
-	}
 	var refused error
-	v, err := p.decide(ctx, class, func(_ uint64, last *index.Verdict) (index.Command, error) {
+	v, err := p.decide(ctx, p.classOfReport(t), func(_ uint64, last *index.Verdict) (index.Command, error) {
 		if last != nil && last.Outcome == index.Behind {
 			t, sight, _, refused = p.judgeReport(last.Entry, r)
 		}

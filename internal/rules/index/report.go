@@ -35,7 +35,7 @@ type Report struct {
 }
 
 // Judge returns the command that logs a valid report, and whether that would change anything. If not,
-// the report may be answered with no write. e must be a flying flight, read after the report came.
+// the report may be answered with no write. e must be a flying flight. Unless it was read after the report came, call RestOn.
 func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	s := x.state.Load()
 	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}

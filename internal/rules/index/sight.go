@@ -44,7 +44,27 @@ type Sight struct {
 	CustodySince int64
 	// Nonce goes into the new token, and is encoded only with Cuts. Encode draws one if it is zero.
 	Nonce [16]byte
+	// premise is set by RestOn.
+	premise premise
 }
+
+// premise is what a report's answer depends on, beside the plan: the flight's seal, which changes
+// with its pass, and the Seq of the place from which a jump is measured.
+type premise struct {
+	made           bool
+	seal, believed uint64
+}
+
+func premiseOf(e *Entry) premise {
+	p := premise{made: true, seal: e.Seal}
+	if last := e.Places.Believed(); last != nil {
+		p.believed = last.seq
+	}
+	return p
+}
+
+// RestOn is for a report that was judged by a copy of its flight which may be stale. If that matters, the verdict is Behind.
+func (c *Sight) RestOn(e *Entry) { c.premise = premiseOf(e) }
 
 func (c *Sight) fields(k *codec) {
 	if k.before4 {
@@ -65,6 +85,11 @@ func (c *Sight) fields(k *codec) {
 	if len(c.Cuts) > 0 {
 		number(k, &c.CustodySince)
 		k.nonce(&c.Nonce)
+	}
+	k.flag(&c.premise.made)
+	if c.premise.made {
+		number(k, &c.premise.seal)
+		number(k, &c.premise.believed)
 	}
 }
 
@@ -127,6 +152,8 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 		return because(Invalid, "time: is ahead of the pool's")
 	case c.Token != e.Token:
 		return because(Behind, "the report was judged by another plan: judge it again")
+	case c.premise.made && c.premise != premiseOf(e):
+		return because(Behind, "the report was judged by a stale copy of its flight: judge it again")
 	case c.Course != noCourse && !e.mayReportFrom(c.Fix):
 		return because(Invalid, "point: is too far from the flight's plan")
 	}

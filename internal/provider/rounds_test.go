@@ -1,0 +1,159 @@
+package provider_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// How long each kind of round takes, on simulated time. A request's wait so shows which were in series.
+const poolWrite, poolRead, bookWrite, bookRead = 45 * time.Millisecond, 31 * time.Millisecond, 4 * time.Millisecond, 100 * time.Microsecond
+
+// rounds is a node at which rounds take time.
+type rounds struct {
+	world
+	*node
+}
+
+func (w world) rounds(name string) rounds {
+	n := w.Node(name)
+	w.wait(5 * time.Second)
+	n.IndexLog.SlowCommands(poolWrite)
+	n.IndexLog.SlowBarriers(poolRead)
+	n.BookLog.SlowCommands(bookWrite)
+	n.BookLog.SlowBarriers(bookRead)
+	return rounds{w, n}
+}
+
+func (w world) takes(want time.Duration, what string, request func() error) {
+	w.Helper()
+	began := time.Now()
+	require.NoError(w, request(), what)
+	require.Equal(w, want, time.Since(began), what)
+}
+
+// call is takes for a request that shows a credential.
+func (r rounds) call(token string, want time.Duration, what string, request func(provider.Caller) error) {
+	r.Helper()
+	r.takes(want, what, func() error {
+		c, err := r.Authenticate(r.ctx(), token)
+		require.NoError(r.T, err)
+		return request(c)
+	})
+}
+
+func (w world) issue(n *node, operator string) (token string) {
+	issued, err := n.Issue(w.ctx(), admin, access.Credential{Operator: operator})
+	require.NoError(w, err)
+	return issued.Token
+}
+
+func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
+	for _, name := range []string{"alpha-1", "alpha-2"} {
+		inPool(t, twoNodes, func(w world) {
+			const least = bookRead + poolWrite
+			r := w.rounds(name)
+			token := w.issue(r.node, "acme")
+			var f *provider.Flight
+			file := func(want time.Duration, what, id string, request *provider.Request) {
+				w.Helper()
+				r.call(token, want, what, func(c provider.Caller) (err error) {
+					f, _, err = r.File(w.ctx(), c, id, request)
+					return err
+				})
+			}
+			file(least+bookWrite, "an operator's first plan", "first", w.request(0.01))
+			file(least, "a new plan", "f", w.request(0.02))
+			file(least, "a change that leaves out the details", "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.03)}))
+			file(least+bookWrite, "a change to other details", "f", replacing(f, w.request(0.04)))
+			// This outlasts standing holds, first by their size and then by their age.
+			for i := range 420 {
+				request := w.request(0.04)
+				request.Plan = w.plan(0, time.Hour+time.Duration(i+1)*time.Second, 0.04)
+				file(least, fmt.Sprint("change ", i, " with the same details"), "f", replacing(f, request))
+				if i >= 400 {
+					w.wait(9 * time.Second)
+				}
+			}
+			r.call(token, least, "an activation", func(c provider.Caller) error { return errorOf(r.Activate(w.ctx(), c, "f", "")) })
+			r.call(token, least, "a cancellation", func(c provider.Caller) error { return errorOf(r.Cancel(w.ctx(), c, "first", "")) })
+			r.call(r.Credentials.Provider, least, "a raw reservation", func(c provider.Caller) error {
+				return errorOf2(r.Commit(w.ctx(), c, index.ID{1}, &provider.Request{Plan: w.plan(0, time.Hour, 0.06)}))
+			})
+			for _, want := range []time.Duration{bookRead + bookWrite, bookRead} {
+				w.takes(want, "what comes before a standard intent is proposed", func() error {
+					return errorOf(r.CountIntent(w.ctx(), "uss", index.ID{2}, index.Accepted, 0, w.plan(0, time.Hour, 0.07)))
+				})
+			}
+		})
+	}
+}
+
+func TestTheRoundsThatAReportWaitsFor(t *testing.T) {
+	for _, way := range []string{"credential", "giving back", "alpha-2", "charlie-1"} {
+		inPool(t, twoNodes, func(w world) {
+			home, third := w.rounds("alpha-2"), w.rounds("charlie-1")
+			f := w.launch(home.node, w.plan(0, time.Hour, inAlpha))
+			report := func() error {
+				at := provider.Position{Point: geo.LngLat{Lng: inAlpha}, AltitudeM: 120, Time: time.Now().UnixMicro()}
+				switch way {
+				case "credential":
+					return errorOf(home.Report(w.ctx(), operator, "f", at))
+				case "giving back":
+					return errorOf(home.GiveBack(w.ctx(), operator, "f", at, 0))
+				case "alpha-2":
+					return errorOf(home.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at))
+				}
+				return errorOf(third.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at))
+			}
+			w.takes(poolWrite, way+": the first report", report)
+			w.takes(poolRead, way+": one that changes nothing", report)
+			w.wait(20 * time.Second)
+			w.takes(poolWrite, way+": one that renews its place", report)
+		})
+	}
+}
+
+func TestALaggingNodeLogsNoReportUnderARevokedPass(t *testing.T) {
+	for _, name := range []string{"alpha-2", "charlie-2"} {
+		inPool(t, twoNodes, func(w world) {
+			a, lagging := w.Node("alpha-1"), w.Node(name)
+			w.wait(5 * time.Second)
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			acme := provider.Caller{Operator: "acme"}
+			w.file(a, acme, "f", w.request(inAlpha))
+			f, err := a.Activate(w.ctx(), acme, "f", "")
+			require.NoError(w, err)
+			lagging.IndexLog.Lag(true)
+			require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+
+			at := provider.Position{Point: geo.LngLat{Lng: inAlpha}, AltitudeM: 120, Time: time.Now().UnixMicro()}
+			w.fails(401, errorOf(lagging.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at)))
+			require.Empty(w, a.Index.Get(f.Entry.ID).Places)
+		})
+	}
+}
+
+func TestALaggingNodeDoubtsAJumpFromAPlaceThatItHadNotHeardOf(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, lagging := w.Node("alpha-1"), w.Node("alpha-2")
+		w.wait(5 * time.Second)
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		lagging.IndexLog.Lag(true)
+		at := provider.Position{Point: geo.LngLat{Lng: inAlpha}, AltitudeM: 120, Time: time.Now().UnixMicro()}
+		require.NoError(w, errorOf(a.Report(w.ctx(), operator, "f", at)))
+
+		at.Point.Lng, at.Time = inAlpha+0.03, at.Time+1
+		tracking, err := lagging.Report(w.ctx(), operator, "f", at)
+		require.NoError(w, err)
+		require.NotEmpty(w, tracking.Doubt)
+	})
+}
