@@ -15,6 +15,7 @@ import (
 type account struct {
 	writes, queries, events *client.Client
 	sendWrites, sendQueries *sender.Sender
+	bursts                  bool
 }
 
 // openAccounts gives each provider that this part sends to its operators. They share its connections.

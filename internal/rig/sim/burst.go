@@ -17,7 +17,29 @@ const Burst = "burst"
 // recoveryTakes is how long after the last request of a burst waits must be as usual.
 const recoveryTakes = 3 * time.Second
 
-// BurstResult has the waits of all requests but the hold's own, by when they were due.
+// burstConnections lets a bursting operator write on 200 connections to each node.
+const burstConnections = 600
+
+// setBurstApart gives the flights that a burst moves to one operator at each provider, which has no limits and
+// its own connections. Others' requests would otherwise wait behind the burst inside the generator.
+func (wr *writer) setBurstApart() (err error) {
+	for _, w := range wr.timed {
+		if wr.config.Scenario != Burst || w.Class != weatherHold {
+			continue
+		}
+		o, f := wr.operators[w.Provider], &wr.byNumber[w.Flight]
+		if o.bursting == nil {
+			if o.bursting, err = newOperator(o.PoolProvider, wr.recorder, burstConnections, wr.config.Client == PlainClient); err != nil {
+				return err
+			}
+			o.bursting.bursts = true
+		}
+		f.account, f.owner = &o.bursting.account, o.bursting.writes
+	}
+	return nil
+}
+
+// BurstResult has the waits of the other operators' requests, by when they were due.
 type BurstResult struct {
 	Before meter.Summary `json:"before"`
 	// During lasts until recoveryTakes after the hold's last request was due.
@@ -46,7 +68,7 @@ func (r *Result) addBurst(samples []sample) {
 	var before, during, after []meter.Wait
 	for _, s := range samples {
 		switch {
-		case s.Class == weatherHold:
+		case s.Bursts:
 		case s.DueMs < firstMs:
 			before = append(before, s.Wait)
 		case int64(s.DueMs-lastMs) < recoveryTakes.Milliseconds():
@@ -62,7 +84,7 @@ func (r *Result) printBurst(w io.Writer) {
 	if r.Burst == nil {
 		return
 	}
-	meter.PrintTable(w, "all but the hold\t"+meter.Columns,
+	meter.PrintTable(w, "other operators\t"+meter.Columns,
 		meter.Row{Name: "before it", Summary: r.Burst.Before}.Cells(),
 		meter.Row{Name: fmt.Sprintf("during it, and for %v more", recoveryTakes), Summary: r.Burst.During}.Cells(),
 		meter.Row{Name: "after that", Summary: r.Burst.After}.Cells())

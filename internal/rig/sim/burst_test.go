@@ -15,9 +15,9 @@ func TestABurstsNeighboursAreTimedBeforeDuringAndAfterIt(t *testing.T) {
 	require.Len(t, config.weatherHold(0), 15_000)
 	m := &measurement{Samples: []sample{
 		{Class: query, DueMs: 3999, Wait: 1},
-		{Class: weatherHold, DueMs: 4000, Wait: 900_000},
+		{Class: weatherHold, DueMs: 4000, Wait: 900_000, Bursts: true},
 		{Class: report, DueMs: 4000, Wait: 2},
-		{Class: weatherHold, DueMs: 6000, Wait: 500_000},
+		{Class: weatherHold, DueMs: 6000, Wait: 500_000, Bursts: true},
 		{Class: ordinary, DueMs: 8999, Wait: 3},
 		{Class: query, DueMs: 9000, Wait: 4},
 	}}

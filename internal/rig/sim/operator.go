@@ -39,6 +39,8 @@ type operator struct {
 	open func(name, token string) (account, error)
 	// second is another operator of the provider, for a scenario's own subscriptions.
 	second *client.Client
+	// bursting, which may be nil, is account again, with connections of its own.
+	bursting *operator
 	// configured is the operator's credential in pool.json, even if the load uses an issued one.
 	configured string
 	// marker starts all that is private to the provider, if check is to look for leaks.
@@ -134,6 +136,9 @@ func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider
 }
 
 func (o *operator) close() {
+	if o.bursting != nil {
+		o.bursting.close()
+	}
 	for _, c := range []*client.Client{o.writes, o.queries, o.events, o.second} {
 		c.Close()
 	}

@@ -31,6 +31,9 @@ func (l *Load) fill(ctx context.Context, providers []client.PoolProvider) (_ *wr
 
 	began = time.Now()
 	wr := l.newWriter(writes)
+	if err := wr.setBurstApart(); err != nil {
+		return nil, err
+	}
 	if l.config.saved != nil {
 		err = wr.restore(ctx, l.config.saved)
 	} else {

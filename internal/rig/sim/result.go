@@ -70,6 +70,7 @@ type sample struct {
 	Provider, Metro  uint8
 	Retries          uint8
 	Refused, Crosses bool
+	Bursts           bool // its operator is the one whose flights a burst moves
 	ViaClient        bool // it went through the Go client, as most of its kind do not
 }
 

@@ -80,7 +80,7 @@ func (wr *writer) encode(w *write, n int) {
 
 func (wr *writer) send(ctx context.Context, w *write, s *sample) error {
 	f := &wr.byNumber[w.Flight]
-	s.Class, s.Metro = w.Class, w.Metro
+	s.Class, s.Metro, s.Bursts = w.Class, w.Metro, f.account.bursts
 	switch {
 	case w.body != nil:
 		return wr.sendEncoded(ctx, f, w, s)
