@@ -8,7 +8,9 @@ package node
 // that asks, and Go does not ask.
 
 import (
+	"runtime/metrics"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -26,6 +28,9 @@ func useHugePages(bytes uint64) {
 		return
 	}
 	defer collapsing.Unlock()
+	if !staysLarge() {
+		return
+	}
 	self, err := procfs.Self()
 	if err != nil {
 		return
@@ -33,7 +38,28 @@ func useHugePages(bytes uint64) {
 	mappings, _ := self.ProcMaps()
 	for _, m := range mappings {
 		if inHeap := uintptr(unsafe.Pointer(m)); m.StartAddr <= inHeap && inHeap < m.EndAddr {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.StartAddr, min(m.EndAddr-m.StartAddr, uintptr(bytes)), unix.MADV_COLLAPSE)
+			collapse(m.StartAddr, min(m.EndAddr, m.StartAddr+uintptr(bytes)))
 		}
+	}
+}
+
+// staysLarge waits, and reports whether the heap is still large. A small node's heap grows when it is
+// overloaded, which is the worst moment to copy it.
+func staysLarge() bool {
+	const outlastsABurst = 15 * time.Second
+	time.Sleep(outlastsABurst)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return live[0].Value.Uint64() > smallLiveBytes
+}
+
+// collapse goes a page at a time, and rests after each. While the kernel copies a page, threads that touch it
+// or that need new memory stand still.
+func collapse(from, to uintptr) {
+	const pageBytes, restTimes = 2 << 20, 3
+	for at := from &^ (pageBytes - 1); at < to; at += pageBytes {
+		began := time.Now()
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, pageBytes, unix.MADV_COLLAPSE)
+		time.Sleep(restTimes * time.Since(began))
 	}
 }
