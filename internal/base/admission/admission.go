@@ -93,6 +93,7 @@ type Scheduler struct {
 	free       int
 	inProgress [classes]int
 	gates      [gateKinds]gate
+	crowding   crowding
 	// sweeping is set while a timer will look for requests that have waited too long.
 	sweeping bool
 }
@@ -125,7 +126,7 @@ func (o *operator) costly() bool { return o.usual > costlyTurn }
 // only every 10 ms while all are busy. Its long turns take at most a quarter of them,
 // and so do its short ones while they prove costly.
 func New(processors int) *Scheduler {
-	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes}
+	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes, crowding: crowding{processors: processors}}
 	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), narrow: max(1, processors/4), collectors: processors / 4, own: overShare("processors")}
 	s.gates[longTurns] = gate{free: 2 * max(1, processors/4), own: overShare("processors, with costly requests")}
 	s.gates[logPlace] = gate{free: logPlaces * processors, own: overShare("writes in progress")}

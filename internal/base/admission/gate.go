@@ -14,7 +14,8 @@ const (
 	patience, leastTimeLeft = 2 * time.Second, 250 * time.Millisecond
 	// A line stands once it has been served for standsAfter without emptying. A burst or an
 	// election leaves one that drains sooner. Whoever joins a standing line waits only
-	// shortPatience, so an overload gets quick refusals and the line stays short.
+	// shortPatience, so an overload gets quick refusals and the line stays short. Refusals may empty it,
+	// so it goes on standing until there has been none for standsAfter.
 	standsAfter, shortPatience = time.Second, 100 * time.Millisecond
 	// sweepInterval is how often waits are checked. They share a timer, since setting one may wake a thread.
 	sweepInterval = 10 * time.Millisecond
@@ -36,6 +37,8 @@ type gate struct {
 	free int
 	// narrow, unless it is 0, is the most that an operator may hold while its turns prove costly.
 	narrow int
+	// most, unless it is 0, is the most that any operator may hold (crowding.go).
+	most int
 	// collectors is how many processors the runtime takes during a garbage collection, and
 	// collecting, which may be nil, reports whether one is running.
 	collectors int
@@ -55,6 +58,12 @@ type line struct {
 	waiters [classes][]*waiter
 	// servedSince is when a waiter was first served since the line was last empty.
 	servedSince time.Time
+	// shedAt is when a waiter was last refused while the line stood.
+	shedAt time.Time
+}
+
+func (l *line) stands(now time.Time) bool {
+	return now.Sub(l.shedAt) < standsAfter || !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter
 }
 
 type waiter struct {
@@ -85,7 +94,13 @@ func (g *gate) setAside() int {
 // admits reports whether an operator may take a slot now.
 func (g *gate) admits(kind gateKind, o *operator) bool {
 	held := o.lines[kind].held
-	return held < g.free-g.setAside() && (g.narrow == 0 || held < g.narrow || !o.costly())
+	switch {
+	case g.most > 0 && held >= g.most:
+		return false
+	case g.narrow > 0 && held >= g.narrow && o.costly():
+		return false
+	}
+	return held < g.free-g.setAside()
 }
 
 // take gives an operator a slot, or returns the waiter that it has put in line.
@@ -98,7 +113,7 @@ func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.
 	}
 	now := time.Now()
 	w := &waiter{until: now.Add(patience), answer: make(chan error, 1)}
-	if class != Urgent && !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter {
+	if class != Urgent && l.stands(now) {
 		w.until = now.Add(shortPatience)
 	}
 	if !deadline.IsZero() && deadline.Before(w.until) {
@@ -188,6 +203,9 @@ func (l *line) refuseLate(now time.Time, refusal error) {
 			late := !now.Before(w.until)
 			if late {
 				w.answer <- refusal
+			}
+			if late && l.stands(now) {
+				l.shedAt = now
 			}
 			return late
 		})

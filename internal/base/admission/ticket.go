@@ -279,10 +279,14 @@ func (t *Ticket) StepAside() {
 	if t == nil || !t.placed {
 		return
 	}
-	t.scheduler.mu.Lock()
-	defer t.scheduler.mu.Unlock()
+	s := t.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	t.placed = false
-	t.scheduler.release(logPlace, t.operator)
+	if took := t.Waited(Leader) + t.Waited(Disk) + t.Waited(Applying); took > 0 {
+		s.gates[logPlace].most = s.crowding.note(took, s.gates[logPlace].most)
+	}
+	s.release(logPlace, t.operator)
 }
 
 // Leave gives back all that the request holds.

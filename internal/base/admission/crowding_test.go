@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// modelLog applies one write at a time, after a round trip.
+type modelLog struct {
+	scheduler *Scheduler
+	all       sync.WaitGroup
+
+	mu             sync.Mutex
+	trip, perWrite time.Duration
+	freeAt         time.Time
+	served         map[string][]time.Duration
+	refused        []time.Duration
+}
+
+func newModelLog(trip, perWrite time.Duration) *modelLog {
+	return &modelLog{scheduler: New(3), trip: trip, perWrite: perWrite, served: map[string][]time.Duration{}}
+}
+
+func (l *modelLog) write(name string) {
+	ticket, began := &Ticket{Context: context.Background()}, time.Now()
+	defer ticket.Leave()
+	placed := ticket.Enter(l.scheduler, Caller{Name: name}, Write) == nil && ticket.Place() == nil
+	l.mu.Lock()
+	var took time.Duration
+	if placed {
+		queued := max(0, time.Until(l.freeAt)) + l.perWrite
+		l.freeAt, took = time.Now().Add(queued), queued+l.trip
+		l.served[name] = append(l.served[name], time.Since(began)+took)
+	} else {
+		l.refused = append(l.refused, time.Since(began))
+	}
+	l.mu.Unlock()
+	time.Sleep(took)
+	ticket.Add(Leader, took)
+}
+
+// offer has one operator write at a rate for some seconds, and another a hundredth as often.
+func (l *modelLog) offer(perSecond, seconds int) {
+	for i := range perSecond * seconds {
+		time.Sleep(time.Second / time.Duration(perSecond))
+		l.all.Go(func() { l.write("large") })
+		if i%100 == 0 {
+			l.all.Go(func() { l.write("small") })
+		}
+	}
+}
+
+func median(waits []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(waits))[len(waits)/2]
+}
+
+func TestABurstWaitsInItsOwnLineAndNotInTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 500
+		l := newModelLog(50*time.Millisecond, time.Second/capacity)
+		l.offer(100, 1)
+		l.offer(3*capacity, 5)
+		l.all.Wait()
+		require.Less(t, median(l.served["small"]), 150*time.Millisecond)
+		require.Greater(t, len(l.served["large"]), 5*capacity*9/10, "the log is kept busy")
+
+		l.perWrite, l.refused = 0, nil
+		l.offer(100, 3)
+		l.offer(3000, 3)
+		l.all.Wait()
+		require.Empty(t, l.refused, "the operator has all its places again")
+	})
+}
+
+func TestAFarLeaderCostsAnOperatorOfUsualSizeNothingMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newModelLog(50*time.Millisecond, 0)
+		l.offer(250, 1)
+		l.all.Wait()
+		l.trip = 400 * time.Millisecond
+		l.offer(250, 5)
+		l.all.Wait()
+		require.Empty(t, l.refused)
+		require.Equal(t, l.trip, slices.Max(l.served["large"]))
+	})
+}
+
+// An overloaded node reads its sockets in fits. If each pause let a line start afresh, all of a client's
+// connections would wait in it for 2 s, and its further requests would time out before they were sent.
+func TestRefusalsStayQuickThroughAPauseInAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newModelLog(time.Second/2, 0)
+		l.offer(2000, 4)
+		time.Sleep(3 * shortPatience)
+		l.mu.Lock()
+		l.served, l.refused = map[string][]time.Duration{}, nil
+		l.mu.Unlock()
+		l.offer(2000, 1)
+		l.all.Wait()
+		require.LessOrEqual(t, slices.Max(l.refused), shortPatience+sweepInterval)
+
+		time.Sleep(standsAfter)
+		l.refused = nil
+		for range 500 {
+			l.all.Go(func() { l.write("large") })
+		}
+		l.all.Wait()
+		require.Empty(t, l.refused, "a later burst may wait")
+	})
+}
