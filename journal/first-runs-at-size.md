@@ -7,3 +7,23 @@ Ten times the peak takes about 60 cores, so one machine of 32 cannot answer thes
 1. Is the new generator on time at scale 10, with a machine of 8 cores for each provider?
 2. What is the whole peak's wait when nodes share no cores and no disk? On one machine every such run was void.
 3. How far does the pool go with its drones and operators, and what does the tail wait for there?
+
+## Before the speed work
+
+Fifteen nodes and five generators each had a virtual machine of 8 cores, in five sites 30 ms apart. Their traffic goes through tunnels on the machines' own cores. Other tenants took up to 12% of a machine's time at scale 1, and up to 42% at scale 4. Each row is one run, and no answer was wrong.
+
+| Build, scale | Ordinary median; p99 | Query p99 | Report p99 | Nodes' cores | Worst generator's lateness, p99 |
+|---|---|---|---|---|---|
+| 7332657, 1 | 68; 115 | 60 | 111 | 16.8 | 3.3 |
+| 577051b, 1 | 59; 89 | 44 | 92 | 14.3 | 2.7 |
+| 577051b, 4 | 81; 235 | 156 | 146 | 39.2 | 11.5 |
+
+All three are void, although a generator took only 1.1 of its 8 cores at scale 1, and 2.4 at scale 4. Scale 10 with `--bare` never began. Counting an operator's subscriptions was quadratic, and one provider's 20,000 timed out.
+
+A cancellation waited 51 ms, with a p99 of 60, in the run in which a plan waited 59 and 89. So the plan's tail was in its provider's book, and not in the pool.
+
+The real peak grows faster than its scale. Subscriptions and writes both multiply over the same ground, so subscriptions heard of 43,000 plans a second at scale 1, and of 324,000 at scale 4. With a stream for each operator, that was the largest part of all nodes' time at scale 4:
+
+| Streams | Queries | Preparing entries | Applying them | The core | The collector | Filing |
+|---|---|---|---|---|---|---|
+| 15.6% | 10.3% | 9.1% | 8.6% | 8.9% | 6.6% | 4.1% |
