@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
 func TestNoFailedReadIsTakenForDamage(t *testing.T) {
@@ -205,4 +207,15 @@ func TestACrashWhileAFolderIsReplacedLeavesTheOldOrTheNew(t *testing.T) {
 	}
 	require.NoError(t, Replace(errorfs.Wrap(fs, errorfs.InjectorFunc(check)), testDir))
 	require.Equal(t, []int{1, 2}, slices.Compact(lengths))
+}
+
+// About one tear in 100,000 changes the checksum just as some one bit would. This record is made so that its tear does.
+func TestATearThatOneChecksumTakesForAFlippedBitIsCutOff(t *testing.T) {
+	lost := []byte("a clearance")
+	lost = le.AppendUint32(lost, ^checked.Sum(^uint32(0), lost)) // These bytes now add nothing to a checksum.
+	lost = append(lost, 1)
+	reopen, sizeBytes := lastWritten(t, append(make([]byte, 2*sectorBytes), lost...), false)
+	s, err := reopen(func(record []byte) { clear(record[sizeBytes-len(lost):]) })
+	require.NoError(t, err)
+	require.Len(t, readAll(t, s), 2)
 }

@@ -197,7 +197,7 @@ func TestAnAppendTakesOneSyncIfItFitsTheSpareAndIsVouchedForIfNot(t *testing.T) 
 	})), Options{})
 	fill(t, s, 1)
 	c := lastSync{log: []Entry{entryAt(1)}}
-	const most = smallSpareBytes/sectorBytes*pieceBytes - recordHeadBytes - entryHeadBytes
+	const most = smallSpareBytes/sectorBytes*pieceBytes - bodyAt - entryHeadBytes
 	for _, step := range []struct{ sizeBytes, syncs int }{{600, 1}, {most, 1}, {most + 1, 2}, {600, 1}} {
 		e := entryAt(uint64(len(c.log) + 1))
 		e.Data, syncs = bytes.Repeat([]byte{1}, step.sizeBytes), 0
