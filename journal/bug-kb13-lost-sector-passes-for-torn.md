@@ -19,3 +19,5 @@
 **Tests.** `TestNoLostSectorOfTheLastRecordPassesForATornWrite`. `TestCrashOrFullDiskAtAnyPoint` shows that no power cut looks like damage.
 
 The script for the flipped bit made its power cut by zeroing records that had in fact been synced, which is now rightly damage. Its set-up now also puts back the first record's length.
+
+A [copy under one sync](one-sync.md) has since replaced the second sync.
