@@ -25,6 +25,8 @@ type Status struct {
 	PlainOverlap bool      `json:"plain_overlap"`
 	Index        LogStatus `json:"index"`
 	Book         LogStatus `json:"book"`
+	// Upgrade is nil at a node that has closed its logs.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// Events is shown only to the provider's own credential.
 	Events []ProviderEvent `json:"events,omitempty"`
 }

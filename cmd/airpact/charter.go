@@ -109,7 +109,7 @@ func readAmendment(path string, present *charter.Charter) (*charter.Amendment, e
 	if a.Charter == nil {
 		return nil, fmt.Errorf("%s is not an amendment: make one with 'airpact charter propose'", path)
 	}
-	if err := cmp.Or(present.CheckNewKeys(a.Charter), a.Charter.Validate()); err != nil {
+	if err := cmp.Or(present.CheckNewKeys(a.Charter), a.Charter.Validate(), a.Charter.InForce().Check()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &a, nil
@@ -123,7 +123,7 @@ func checkFollows(present *charter.Charter, a *charter.Amendment) error {
 	case a.Charter.Amendments != present.Amendments+1:
 		return charter.ErrApplied
 	}
-	return nil
+	return present.CheckGate(a)
 }
 
 func printAmendment(out io.Writer, present *charter.Charter, a *charter.Amendment) error {
@@ -133,8 +133,11 @@ func printAmendment(out io.Writer, present *charter.Charter, a *charter.Amendmen
 	for _, line := range pool.Changes(present, a.Charter) {
 		fmt.Fprintln(out, line)
 	}
+	if present.IsGate(a) {
+		fmt.Fprintf(out, "This is the gate to pool version %d. Nodes that cannot run it will stop, and there is no way back.\n", a.Charter.InForce())
+	}
 	signers := present.Signers(a)
-	fmt.Fprintf(out, "It has %d of the %d signatures that it needs: %v\n", len(signers), present.Majority(), signers)
+	fmt.Fprintf(out, "It has %d of the %d signatures that it needs: %v\n", len(signers), present.Needs(a), signers)
 	return nil
 }
 
@@ -155,6 +158,11 @@ func charterSignCommand() *cobra.Command {
 		a, err := readAmendment(paths[0], present)
 		if err != nil {
 			return err
+		}
+		if *against == "" && present.IsGate(a) {
+			if err := cmp.Or(checkFollows(present, a), m.MaySignGate(cmd.Context(), a)); err != nil {
+				return err
+			}
 		}
 		key, err := m.Key(present)
 		if err != nil {
@@ -191,6 +199,11 @@ func charterApplyCommand() *cobra.Command {
 			merged.Charter, merged.Remembers = a.Charter, a.Remembers
 			for _, signer := range present.Signers(a) {
 				merged.Signatures[signer] = a.Signatures[signer]
+			}
+		}
+		if present.IsGate(merged) {
+			if err := m.MayApplyGate(cmd.Context(), present, merged); err != nil {
+				return err
 			}
 		}
 		next, err := m.Amend(cmd.Context(), merged)

@@ -32,6 +32,7 @@ var charterEdits = []struct {
 	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
 	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
 	{"certified-only", "forbid or allow answers that only a bare majority holds (`true` or false)", editCertifiedOnly},
+	{"pool-version", "pass the gate to the next pool version, and change nothing else (`N`)", editPoolVersion},
 	{"set-time-back", "set pool time back, after wrong clocks have run it ahead, to 'now' or an RFC 3339 `TIME`", editTimeBack},
 }
 
@@ -78,6 +79,15 @@ func charterProposeCommand() *cobra.Command {
 		fmt.Fprintf(cmd.OutOrStdout(), "Each provider that agrees runs: airpact charter sign --dir ITS_FOLDER %s\n", *out)
 		return nil
 	})
+}
+
+func editPoolVersion(c *charter.Charter, value string) error {
+	next := c.InForce() + 1
+	if value != strconv.Itoa(int(next)) {
+		return fmt.Errorf("the pool is in version %d, so the next is %d", c.InForce(), next)
+	}
+	c.SetInForce(next)
+	return next.Check()
 }
 
 func editCertifiedOnly(c *charter.Charter, value string) (err error) {

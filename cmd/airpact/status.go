@@ -55,6 +55,7 @@ latest backups, restores, new nodes and rotations.`,
 		}{verdict, reports}, nil, func() {
 			o.showNodes(reports)
 			o.showEvents(accounts)
+			o.showUpgrade(accounts)
 			o.showProviders(verdict)
 		})
 		switch {
@@ -112,11 +113,11 @@ func (o *operator) askNodes(ctx context.Context) ([]nodeReport, error) {
 }
 
 func (o *operator) showNodes(reports []nodeReport) {
-	rows := [][]string{{"NODE", "URL", "INDEX", "APPLIED", "BOOK", "STATE"}}
+	rows := [][]string{{"NODE", "URL", "INDEX", "APPLIED", "BOOK", "RELEASE", "STATE"}}
 	for _, r := range reports {
 		s := r.Status
 		if s == nil {
-			rows = append(rows, []string{cmp.Or(r.Name, "-"), r.URL, "-", "-", "-", "NO ANSWER"})
+			rows = append(rows, []string{cmp.Or(r.Name, "-"), r.URL, "-", "-", "-", "-", "NO ANSWER"})
 			continue
 		}
 		state := "ready"
@@ -125,7 +126,7 @@ func (o *operator) showNodes(reports []nodeReport) {
 		} else if waiting := cmp.Or(s.Index.Waiting, s.Book.Waiting); waiting != "" {
 			state += ", but waiting for " + waiting
 		}
-		rows = append(rows, []string{r.Name, r.URL, roleIn(s.Index, s.Node), strconv.FormatUint(s.Index.Applied, 10), roleIn(s.Book, s.Node), state})
+		rows = append(rows, []string{r.Name, r.URL, roleIn(s.Index, s.Node), strconv.FormatUint(s.Index.Applied, 10), roleIn(s.Book, s.Node), s.Version, state})
 	}
 	o.table(rows)
 	for _, r := range reports {

@@ -10,6 +10,7 @@ import (
 
 var (
 	_ ledger.Weigher  = (*registry.Machine)(nil)
+	_ ledger.Gated    = (*registry.Machine)(nil)
 	_ replica.Counter = (*registry.Machine)(nil)
 )
 

@@ -153,6 +153,7 @@ func (n *node) followCharter(ctx context.Context) {
 			return
 		}
 		n.updateBookRoster(ctx)
+		n.passBookGate(ctx)
 	}
 }
 
@@ -171,6 +172,7 @@ func (n *node) readSavedCharter() {
 
 func (n *node) adopt(c *charter.Charter) {
 	n.charters.Present = c
+	n.knownCharter.Store(c)
 	n.trail = n.trail.after(c)
 	n.indexLog.SetContacts(IndexRoster(n.contacts()))
 	n.log.Info("the charter has changed", "version", c.Version)

@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/releases"
 	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
@@ -88,9 +89,11 @@ type node struct {
 	bookGeneration uint64        // of the book that is open
 	bookFounding   *charter.Book // likewise; nil for a first book
 	bookCuts       *access.Cuts
+	knownCharter   atomic.Pointer[charter.Charter] // charters.Present, for any goroutine
 	freshCharter   atomic.Pointer[charter.Charter]
 
 	mesh              *mesh.Mesh
+	census            *releases.Census
 	index             *index.Index
 	registry          *registry.Machine // the index, as its log applies it
 	book              *book.Book
@@ -204,7 +207,7 @@ func (n *node) work(ctx context.Context) error {
 	if err := n.checkRoom(startRoomBytes); err != nil {
 		return err
 	}
-	for _, open := range []func() error{n.openMesh, n.renewBook, n.openBook, n.openIndex, n.openProvider} {
+	for _, open := range []func() error{n.openMesh, n.openCensus, n.renewBook, n.openBook, n.openIndex, n.openProvider} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -219,6 +222,7 @@ func (n *node) work(ctx context.Context) error {
 	n.background(n.heedNotices(n.charters.Present))
 	n.background(n.noteFreshCharter)
 	n.background(n.followCharter)
+	n.background(n.census.Run)
 	n.background(n.feed.Run)
 	n.background(func(ctx context.Context) { n.past.Run(ctx, n.indexLog.IsCertified) })
 	if err := n.serve(listener, secure); err != nil {

@@ -19,7 +19,7 @@ import (
 
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
-	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)
+	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs, vitals.Upgrade(n.describeUpgrade))
 	if n.certificate != nil {
 		n.certificate.measure(metrics)
 	}
@@ -30,7 +30,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 		return err
 	}
 	routes := api.New(api.Config{
-		Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
+		Upgrade: n.describeUpgrade, Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
 		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{

@@ -39,9 +39,9 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 			p.setAnswerBy(command)
 			p.seal(command)
 			return attempts.Try{
-				Command: index.Encode(command),
+				Command: p.index.Encode(command),
 				Undoes:  func() index.Undoing { return p.index.Undoes(p.id, command) },
-				Trial:   func() []byte { return index.EncodeTrial(command) },
+				Trial:   func() []byte { return p.index.EncodeTrial(command) },
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {

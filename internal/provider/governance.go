@@ -3,6 +3,7 @@ package provider
 // This file reads and changes the charter, and the terms on which a region is open.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -65,7 +66,7 @@ func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
 // judgedOn is the Version of the charter under which the caller counted the seats.
 func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment, judgedOn uint64) (*charter.Charter, error) {
 	if amendment.Charter != nil {
-		if err := p.index.Charter().CheckNewKeys(amendment.Charter); err != nil {
+		if err := cmp.Or(p.index.Charter().CheckNewKeys(amendment.Charter), amendment.Charter.InForce().Check()); err != nil {
 			return nil, invalid("body", "%v", err)
 		}
 	}

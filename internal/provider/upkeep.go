@@ -65,7 +65,7 @@ func (p *Provider) lead(ctx context.Context, duties ...dutyStep) {
 // announce proposes a command whose verdict nobody needs: the duty that sent it
 // looks at the index again, and sends another if it must.
 func (p *Provider) announce(command index.Command) {
-	_, _ = p.log.Submit(index.Encode(command), replica.Urgent)
+	_, _ = p.log.Submit(p.index.Encode(command), replica.Urgent)
 }
 
 // archive copies tombstones into the book.

@@ -112,6 +112,9 @@ type Config struct {
 	AcceptLoss bool
 	// BeforeLoss, if set, is called before the replica acts on AcceptLoss, which it does not if that fails.
 	BeforeLoss func() error
+	// OneProgram, if set, reports whether all peers are known to run this node's program. Until
+	// then a node whose state differs from theirs keeps its data, and does not rebuild.
+	OneProgram func() bool
 	// ReadFiles says that a Filer has failed, so its snapshot's files must be checked before they are used.
 	ReadFiles bool
 	Logger    *slog.Logger

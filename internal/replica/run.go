@@ -339,6 +339,12 @@ func (u *run) apply(tasks []task) error {
 		aheadBytes -= t.entry.SizeBytes()
 		u.r.noteBranch(t.entry)
 		o := u.host.Apply(t.entry)
+		if o.Outdated != nil {
+			report()
+			u.with(func(c *core.Core) { c.Outdate(o.Outdated) })
+			<-u.ctx.Done()
+			return nil
+		}
 		o.Position, last = u.r.position(), t.entry
 		last.ApplyingUS.Add(microseconds(now() - t.committedAt))
 		unreported = append(unreported, o)

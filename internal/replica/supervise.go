@@ -143,7 +143,7 @@ func (r *Replica) supervise() error {
 		if u.served {
 			wait = readersLeave
 		}
-		if !r.pause(wait) {
+		if !r.pause(wait) || !r.awaitOneProgram(alarm) {
 			return nil
 		}
 		if u.served {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/host"
@@ -91,7 +92,8 @@ func (r *replay) run(store *disk.Store) error {
 // unreadable reports whether an error is the auditor's trouble and not the log's.
 func unreadable(err error) bool {
 	_, ofFile := errors.AsType[*fs.PathError](err)
-	return ofFile || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrNewerFormat) || errors.Is(err, ledger.ErrSnapshotFormat)
+	_, tooNew := errors.AsType[versions.TooNewError](err)
+	return ofFile || tooNew || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrNewerFormat) || errors.Is(err, ledger.ErrSnapshotFormat)
 }
 
 func (r *replay) restore(store *disk.Store) error {
@@ -157,6 +159,8 @@ func (r *replay) apply(e *ledger.Entry) error {
 	outcome := r.ledger.Apply(e)
 	r.noteCharter()
 	switch {
+	case outcome.Outdated != nil:
+		return outcome.Outdated
 	case outcome.Forged && !r.lapsed(e):
 		return faultAt(e.Index, "it is malformed, or not signed by the node that it names; replicas skip such an entry")
 	case outcome.Forged:

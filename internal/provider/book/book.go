@@ -68,7 +68,7 @@ func (p *Pending) Wait(ctx context.Context) error {
 
 // Submit proposes txn without waiting. After an error it was never proposed.
 func (b *Book) Submit(txn Txn) (*Pending, error) {
-	command, err := txn.encode()
+	command, err := txn.encode(b.format())
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (b *Book) Do(ctx context.Context, txn Txn) error {
 // SetRoster changes the book's members in log order. A roster whose Version is
 // not above the current one changes nothing, so several nodes may send it.
 func (b *Book) SetRoster(ctx context.Context, roster *replica.Roster) error {
-	command := appendRoster([]byte{commandFormat, commandRoster}, roster)
+	command := appendRoster([]byte{b.format(), commandRoster}, roster)
 	if _, err := decodeCommand(command); err != nil {
 		return err
 	}

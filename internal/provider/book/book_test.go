@@ -267,7 +267,7 @@ func TestFailureStopsTheMachine(t *testing.T) {
 	put(t, source, "a", "1")
 	stream := snapshot(t, sourceLog.Machine)
 	for name, cause := range map[string]func(*book.Book, *book.Machine){
-		"newer command": func(_ *book.Book, m *book.Machine) { m.Apply("0", m.Prepare("0", []byte{2, 1})) },
+		"newer command": func(_ *book.Book, m *book.Machine) { m.Apply("0", m.Prepare("0", []byte{0xff, 1})) },
 		"restore":       func(_ *book.Book, m *book.Machine) { require.Error(t, restore(m, stream)) },
 		"snapshot": func(_ *book.Book, m *book.Machine) {
 			take, release := m.SnapshotFiles()

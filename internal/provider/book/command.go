@@ -8,16 +8,19 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
 // A command is its format, its kind, and then the kind's fields.
 const (
-	commandFormat = 1
+	// unhashedFormat is that of 280435f and before, whose snapshots have no hash. Package versions has the later ones.
+	unhashedFormat = 1
 
 	commandTxn    = 1
 	commandRoster = 2
+	commandGate   = 3
 )
 
 // opKind values are stored: never renumber them.
@@ -40,22 +43,24 @@ type op struct {
 	key, value []byte
 }
 
-// command is a decoded command: a roster, or else a transaction.
+// command is a decoded command: a roster, a gate, or else a transaction.
 type command struct {
-	roster *replica.Roster
-	ops    []op
+	unhashed bool
+	gate     versions.Pool
+	roster   *replica.Roster
+	ops      []op
 }
 
 func appendOp(dst []byte, kind opKind, key string, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendString(append(dst, byte(kind)), key), value)
 }
 
-func (t Txn) encode() ([]byte, error) {
+func (t Txn) encode(format byte) ([]byte, error) {
 	sizeBytes := 64
 	for _, p := range t.Puts {
 		sizeBytes += len(p.Key) + len(p.Value) + 8
 	}
-	b := append(make([]byte, 0, min(sizeBytes, MaxTxnBytes)), commandFormat, commandTxn)
+	b := append(make([]byte, 0, min(sizeBytes, MaxTxnBytes)), format, commandTxn)
 	for _, c := range t.Conditions {
 		b = appendOp(b, c.test, c.key, c.value)
 	}
@@ -82,12 +87,15 @@ func decodeCommand(b []byte) (*command, error) {
 	switch {
 	case len(b) < 2 || len(b) > MaxTxnBytes:
 		return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrInvalid, len(b), MaxTxnBytes)
-	case b[0] > commandFormat:
+	case b[0] > versions.Newest.Formats().Book:
 		return nil, fmt.Errorf("book: command format %d: %w", b[0], checked.ErrNewerFormat)
-	case b[0] == commandFormat && b[1] == commandTxn:
+	case b[0] < unhashedFormat:
+	case b[1] == commandGate:
+		return decodeGate(b[2:])
+	case b[1] == commandTxn:
 		ops, err := decodeOps(b[2:])
-		return &command{ops: ops}, err
-	case b[0] == commandFormat && b[1] == commandRoster:
+		return &command{ops: ops, unhashed: b[0] == unhashedFormat}, err
+	case b[1] == commandRoster:
 		roster, err := decodeRoster(b[2:])
 		return &command{roster: roster}, err
 	}

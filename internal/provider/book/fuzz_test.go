@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
@@ -26,13 +27,13 @@ func FuzzCommand(f *testing.F) {
 	txn, err := Txn{
 		Conditions: []Condition{Absent("a")}, DeleteRanges: []Range{Prefix("b")},
 		Deletes: []string{"c"}, Puts: []Put{{Key: "d", Value: []byte("e")}},
-	}.encode()
+	}.encode(unhashedFormat)
 	require.NoError(f, err)
 	f.Add(txn[1:])
 	f.Add(appendRoster([]byte{commandRoster}, fuzzRoster))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m.Reset()
-		m.Apply("0", m.Prepare("0", append([]byte{commandFormat}, data...)))
+		m.Apply("0", m.Prepare("0", append([]byte{versions.Newest.Formats().Book}, data...)))
 		write, release := m.Snapshot()
 		defer release()
 		var stream bytes.Buffer

@@ -41,11 +41,14 @@ type Machine struct {
 	fs      *tableFS
 	dirs    atomic.Int64 // counts the folders made
 	roster  atomic.Pointer[replica.Roster]
+	// version is that of the last gate that the book has passed, and lastGate of the last that it has reached. Either may be zero.
+	version, lastGate atomic.Uint32
 
 	// order is held from a change until its watchers have been told.
 	order    sync.Mutex
 	watchers []*watcher
 	captures []*capture
+	hash     [32]byte
 
 	mu       sync.Mutex
 	store    *store        // it is replaced under both order and mu
@@ -152,9 +155,6 @@ func (m *Machine) fail(cause error) error {
 // Roster is for replica.Config.Roster.
 func (m *Machine) Roster() *replica.Roster { return m.roster.Load() }
 
-// Hash is zero, since a provider's nodes trust each other.
-func (m *Machine) Hash() [32]byte { return [32]byte{} }
-
 // Prepare implements replica.Machine.
 func (m *Machine) Prepare(_ string, encoded []byte) any {
 	c, err := decodeCommand(encoded)
@@ -181,8 +181,11 @@ func (m *Machine) Apply(_ string, prepared any) any {
 		return outcome{err: err}
 	}
 	defer s.leave()
+	if c.gate != 0 {
+		return outcome{err: m.reachGate(c.gate)}
+	}
 	if c.roster == nil {
-		return m.transact(s, c.ops)
+		return m.transact(s, c)
 	}
 	if c.roster.Version > m.Roster().Version {
 		m.roster.Store(c.roster)
@@ -190,8 +193,8 @@ func (m *Machine) Apply(_ string, prepared any) any {
 	return outcome{}
 }
 
-func (m *Machine) transact(s *store, ops []op) outcome {
-	writes, err := m.decide(s, ops)
+func (m *Machine) transact(s *store, txn *command) outcome {
+	writes, err := m.decide(s, txn.ops)
 	if err != nil {
 		return outcome{err: err}
 	}
@@ -214,6 +217,9 @@ func (m *Machine) transact(s *store, ops []op) outcome {
 	}
 	if err := m.commit(batch); err != nil {
 		return outcome{err: err}
+	}
+	if !txn.unhashed {
+		m.hashWrites(writes)
 	}
 	for _, c := range m.captures {
 		c.changed = append(c.changed, writes...)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
@@ -35,15 +36,18 @@ type body struct {
 	Manifest map[string][]byte `json:"manifest"`
 	// Undo is a batch of Pebble's.
 	Undo []byte `json:"undo"`
+	// PoolVersion is zero until the book has passed a gate.
+	PoolVersion uint32 `json:"pool_version,omitzero"`
 }
 
 // capture is a snapshot that is being taken.
 type capture struct {
-	m      *Machine
-	store  *store
-	roster *replica.Roster
-	moment *pebble.Snapshot
-	dir    string
+	m       *Machine
+	store   *store
+	roster  *replica.Roster
+	version uint32
+	moment  *pebble.Snapshot
+	dir     string
 	// changed has every write since the moment. Machine.order guards it.
 	changed []op
 }
@@ -56,7 +60,7 @@ func (m *Machine) SnapshotFiles() (take func() ([]byte, []disk.File, error), rel
 	if err != nil {
 		return func() ([]byte, []disk.File, error) { return nil, nil, err }, func() {}
 	}
-	c := &capture{m: m, store: s, roster: m.Roster(), moment: s.db.NewSnapshot(), dir: m.newDir("snapshot")}
+	c := &capture{m: m, store: s, roster: m.Roster(), version: m.version.Load(), moment: s.db.NewSnapshot(), dir: m.newDir("snapshot")}
 	m.captures = append(m.captures, c)
 	return c.take, sync.OnceFunc(c.release)
 }
@@ -77,7 +81,7 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 }
 
 func (c *capture) take() ([]byte, []disk.File, error) {
-	b := body{Roster: appendRoster(nil, c.roster), Manifest: map[string][]byte{}}
+	b := body{Roster: appendRoster(nil, c.roster), Manifest: map[string][]byte{}, PoolVersion: c.version}
 	err := c.m.guard(func() (err error) {
 		if err = c.listFiles(&b); err == nil {
 			b.Undo, err = c.undo(c.stopNoting())
@@ -168,7 +172,8 @@ func (c *capture) release() {
 
 // Restore implements replica.Machine. It opens a new store and swaps that in at
 // once, so a reader sees the old book or the new one, and a bad stream changes nothing.
-func (m *Machine) Restore(r io.Reader, _ [32]byte) error {
+// The hash is of past writes, so the records cannot show it. The book goes on from the one that it is given.
+func (m *Machine) Restore(r io.Reader, hash [32]byte) error {
 	old, err := m.enter()
 	if err != nil {
 		return err
@@ -188,7 +193,7 @@ func (m *Machine) Restore(r io.Reader, _ [32]byte) error {
 		m.discard(dir, nil)
 		return err
 	}
-	return m.replace(dir, roster, func(db *pebble.DB) error {
+	return m.replace(dir, head{roster, b.PoolVersion, hash}, func(db *pebble.DB) error {
 		undo := db.NewBatch()
 		if err := undo.SetRepr(b.Undo); err != nil {
 			return m.fail(err)
@@ -213,7 +218,7 @@ func readBody(r io.Reader) (b body, roster *replica.Roster, err error) {
 	if err != nil {
 		return b, nil, fmt.Errorf("%w: %w", checked.ErrCorrupt, err)
 	}
-	return b, roster, nil
+	return b, roster, versions.Pool(b.PoolVersion).Check()
 }
 
 // placeFiles fills dir for Pebble to open. The tables come from a stored snapshot, or else from in.
@@ -261,7 +266,7 @@ func (m *Machine) restoreRecords(r io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", checked.ErrCorrupt, err)
 	}
-	return m.replace(m.newDir("store"), roster, func(db *pebble.DB) error {
+	return m.replace(m.newDir("store"), head{roster: roster}, func(db *pebble.DB) error {
 		batch := db.NewBatch()
 		err := records.each(func(key, value []byte) error {
 			if err := batch.Set(key, value, nil); err != nil || batch.Len() < loadBatchBytes {
@@ -279,12 +284,19 @@ func (m *Machine) restoreRecords(r io.Reader) error {
 func (m *Machine) Reset() {
 	if old, err := m.enter(); err == nil {
 		defer old.leave()
-		_ = m.replace(m.newDir("store"), m.options.Roster, func(*pebble.DB) error { return nil }) // A failure stops the machine.
+		_ = m.replace(m.newDir("store"), head{roster: m.options.Roster}, func(*pebble.DB) error { return nil }) // A failure stops the machine.
 	}
 }
 
+// head is the part of the book that is not in its tables.
+type head struct {
+	roster  *replica.Roster
+	version uint32
+	hash    [32]byte
+}
+
 // replace opens the store in dir, has fill complete it, and makes it the whole of the book.
-func (m *Machine) replace(dir string, roster *replica.Roster, fill func(*pebble.DB) error) error {
+func (m *Machine) replace(dir string, h head, fill func(*pebble.DB) error) error {
 	var s *store
 	if err := m.guard(func() (err error) { s, err = m.openStore(dir); return err }); err != nil {
 		return err
@@ -300,7 +312,10 @@ func (m *Machine) replace(dir string, roster *replica.Roster, fill func(*pebble.
 	m.store = s
 	m.mu.Unlock()
 	m.retire(old)
-	m.roster.Store(roster)
+	m.roster.Store(h.roster)
+	m.version.Store(h.version)
+	m.lastGate.Store(0)
+	m.hash = h.hash
 	m.announce([]op{{kind: opDeleteRange, key: []byte(keysStart), value: []byte(keysEnd)}})
 	return nil
 }

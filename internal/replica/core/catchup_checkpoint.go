@@ -97,6 +97,7 @@ func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 	k.own = append(k.own[max(0, len(k.own)+1-keptCheckpoints):], own)
 	if cu.Notary.Trusted {
 		cu.keepCosigned(own, nil)
+		cu.tellSiblings(own)
 		return
 	}
 	if previous != nil && previous.GetPoint().GetIndex() >= k.cosigned.GetPoint().GetIndex() && !cu.replaying() {
@@ -145,7 +146,12 @@ func (cu *catchUp) onPeerCertificate(p *peer, cert *wire.Certificate) {
 		p.limits.certificates = 0
 	}
 	p.limits.certificates++
-	if p.limits.certificates > maxCertificates || cu.Notary.Trusted || cert.GetPoint() == nil {
+	if p.limits.certificates > maxCertificates || cert.GetPoint() == nil {
+		return
+	}
+	if cu.Notary.Trusted {
+		p.stated = cert
+		cu.compareSibling(p)
 		return
 	}
 	cu.tallyAll(cert)

@@ -216,7 +216,7 @@ func (cu *catchUp) diverged(theirs *wire.Certificate) {
 	if cu.halted() {
 		return
 	}
-	if cu.checkpoint.cosigned.GetPoint().GetIndex() >= theirs.Point.Index {
+	if !cu.Notary.Trusted && cu.checkpoint.cosigned.GetPoint().GetIndex() >= theirs.Point.Index {
 		cu.halt(Alarm{Kind: AlarmHistory, Message: reason + ", and another signed this node's", Evidence: cu.evidence(theirs)})
 		return
 	}

@@ -77,6 +77,7 @@ type Core struct {
 
 	alarms    []Alarm
 	haltedFor string        // why this Core takes no more part; empty while it does
+	outdated  bool          // that is because its program is too old
 	beatAt    time.Duration // when the next beat is due
 }
 
@@ -141,7 +142,10 @@ func (c *Core) At(now time.Duration) *Core {
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || c.halted() || !c.seating.sameLog(p, env) || !c.seating.current(p, env) {
+	if p == nil || c.halted() {
+		return
+	}
+	if !c.understands(p, env) || !c.seating.sameLog(p, env) || !c.seating.current(p, env) {
 		return
 	}
 	for _, cert := range env.Certificates {

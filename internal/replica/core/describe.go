@@ -22,6 +22,7 @@ func (c *Core) Status() Status {
 	}
 	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
+	s.Outdated = c.outdated
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
@@ -88,6 +89,8 @@ func (c *Core) waiting() string {
 		}
 	}
 	switch {
+	case c.outdated:
+		return "a newer program: " + c.haltedFor
 	case c.halted():
 		return "an administrator or a rebuild: " + c.haltedFor
 	case c.diskStalled():

@@ -111,7 +111,9 @@ func (el *election) spreadProof(p *peer) {
 	f := &el.forks
 	wanted := el.now-f.provedAt < proofSpreadsFor || el.log.last().Term <= f.term
 	if f.proof != nil && wanted && p.status.GetForkTerm() < f.term && el.talksTo(p) && el.every(&p.forkSentAt, el.timing.timeout) {
-		el.out.Sends = append(el.out.Sends, Send{To: p.name, Envelope: &wire.Envelope{Version: wire.Version, Origin: el.view.Origin, Fork: f.proof}})
+		env := el.newEnvelope()
+		env.Fork = f.proof
+		el.out.Sends = append(el.out.Sends, Send{To: p.name, Envelope: env})
 	}
 }
 

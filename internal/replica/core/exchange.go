@@ -80,7 +80,7 @@ func (c *Core) draft(p *peer, bytes int) *wire.Envelope {
 		c.post(p)
 	}
 	if p.out == nil {
-		p.out = &wire.Envelope{Version: wire.Version, Origin: c.view.Origin}
+		p.out = c.newEnvelope()
 	}
 	p.outBytes += bytes
 	return p.out

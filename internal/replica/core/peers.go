@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -31,6 +32,8 @@ type peer struct {
 	acking  *wire.Status
 	word    sightings // what it has called committed
 	clash   clash
+	speaks  versions.Pool     // in its last message
+	stated  *wire.Certificate // a sibling's state at its last checkpoint
 	parting parting
 
 	contact     bool          // this node wants its statuses

@@ -45,6 +45,8 @@ type Status struct {
 	Slow []string
 	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.
 	Uncopied bool
+	// Outdated says that it has stopped at a gate, for lack of a newer program.
+	Outdated bool
 	// MemoryBytes is the size of the part of the log that is in memory.
 	MemoryBytes int
 	Applied     uint64

@@ -38,18 +38,13 @@ func (st *seating) checkOrigin(stored *wire.State) bool {
 	return true
 }
 
-// sameLog reports whether a message is from this release and this founding.
+// sameLog reports whether a message is from this founding.
 func (st *seating) sameLog(p *peer, env *wire.Envelope) bool {
-	switch {
-	case env.Version != wire.Version:
-		st.alarm(Alarm{Kind: AlarmRelease, Party: p.party, Message: fmt.Sprintf(
-			"%s speaks version %d of the protocol and this node version %d, so it is ignored: run one release at every node", p.name, env.Version, wire.Version)})
-	case env.Origin != st.view.Origin:
-		st.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
-			" belongs to a log that was founded by other nodes, so it is ignored: compare the two nodes' founders and charters"})
-	default:
+	if env.Origin == st.view.Origin {
 		return true
 	}
+	st.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
+		" belongs to a log that was founded by other nodes, so it is ignored: compare the two nodes' founders and charters"})
 	return false
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -204,12 +205,15 @@ func (h *Host) Close() error {
 	return h.store.Close()
 }
 
+// poolVersion marks what the host stores, so that a program which lacks the version leaves it alone.
+func (h *Host) poolVersion() uint32 { return uint32(ledger.GateOf(h.Machine).PoolVersion()) }
+
 func decodeState(data []byte) (*wire.State, error) {
 	state := &wire.State{}
 	if err := state.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode the stored state: %w: %w", disk.ErrCorrupt, err)
 	}
-	if state.Version > wire.Version {
+	if versions.Pool(state.Version) > versions.Newest {
 		return nil, disk.ErrNewerFormat
 	}
 	if state.Version < 2 {

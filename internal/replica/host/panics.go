@@ -186,6 +186,9 @@ func (h *Host) applyWatched(e *ledger.Entry) ledger.Outcome {
 	}
 	o := h.Ledger.Apply(e)
 	finished = true
+	if o.Outdated != nil {
+		return o
+	}
 	h.panics.applied.Store(e.Index)
 	// A failed write stops the node at its next append, so neither error needs handling here.
 	switch before {

@@ -81,7 +81,7 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 
 func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error {
 	h.lastWrite.serial++
-	state.Version, state.Series, state.Serial = wire.Version, h.lastWrite.series, h.lastWrite.serial
+	state.Version, state.Series, state.Serial = h.poolVersion(), h.lastWrite.series, h.lastWrite.serial
 	if err := h.store.Append(ledger.Encode(state), entries, sync); err != nil {
 		return err
 	}

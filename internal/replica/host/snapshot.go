@@ -32,6 +32,7 @@ type saver struct {
 // capture is the state at one entry, held in memory until it is saved or dropped.
 type capture struct {
 	index   uint64
+	version uint32
 	ledger  *wire.Ledger
 	terms   ledger.Terms
 	write   func(io.Writer) error
@@ -106,7 +107,7 @@ func (h *Host) SnapshotDue() bool {
 
 func (h *Host) capture() *capture {
 	view := h.Ledger.View()
-	c := &capture{index: view.Applied.Index, ledger: h.Ledger.State(), terms: h.Ledger.UnsignedTerms()}
+	c := &capture{index: view.Applied.Index, version: h.poolVersion(), ledger: h.Ledger.State(), terms: h.Ledger.UnsignedTerms()}
 	if filer, ok := h.filer(); ok {
 		c.take, c.release = filer.SnapshotFiles()
 	} else {
@@ -139,7 +140,7 @@ func (h *Host) Cosigned(cert *wire.Certificate) (save func() error) {
 
 func (h *Host) save(c *capture, cert *wire.Certificate) error {
 	defer c.release()
-	head := ledger.Encode(&wire.Snapshot{Version: wire.Version, Certificate: cert, Ledger: c.ledger, Terms: c.terms.Wire()})
+	head := ledger.Encode(&wire.Snapshot{Version: c.version, Certificate: cert, Ledger: c.ledger, Terms: c.terms.Wire()})
 	if c.take != nil {
 		err := h.saveFiles(c, head)
 		h.saver.needed.Store(err != nil)

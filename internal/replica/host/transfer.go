@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -54,7 +55,7 @@ func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point)
 	cert := head.GetCertificate()
 	at := ledger.PointOf(cert.GetPoint())
 	switch {
-	case head.Version > wire.Version:
+	case versions.Pool(head.Version) > versions.Newest:
 		return nil, ledger.ErrSnapshotFormat
 	case !serves(at):
 		return nil, errors.New("the snapshot is no newer than this node's log")

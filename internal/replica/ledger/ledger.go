@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -17,6 +18,7 @@ const MaxBatchCommands = 1024
 type Ledger struct {
 	notary   Notary
 	machine  Machine
+	gate     Gated
 	weigher  Weigher // the machine, or nil
 	rosterOf func() *Roster
 	roster   atomic.Pointer[Roster]
@@ -49,6 +51,8 @@ type View struct {
 	Session uint64 // the number of this node's last applied batch
 	// SessionOf returns that of any node, as it is now. It is safe on any goroutine.
 	SessionOf func(node string) uint64
+	// PoolVersion is the version in force.
+	PoolVersion versions.Pool
 	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
 	Position uint64
 }
@@ -71,6 +75,9 @@ type Outcome struct {
 	// Lapsed says that a Forged entry may be honest: it may have been signed under a recent roster,
 	// and been on its way while a key was replaced or a node retired.
 	Lapsed bool
+	// Outdated is set, and nothing else is, if the entry has a gate that this program cannot pass.
+	// The entry does not count as applied, and no later one may be.
+	Outdated error
 	// Cost has only Bytes, unless the entry is a validly signed batch. Work needs a Weigher.
 	Cost Cost
 }
@@ -87,7 +94,7 @@ type Cost struct {
 // New resets the machine and starts before the first entry.
 func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
-	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
+	l := &Ledger{notary: notary, machine: machine, gate: GateOf(machine), rosterOf: roster, sessions: map[string]uint64{}}
 	l.weigher, _ = machine.(Weigher)
 	l.roster.Store(roster())
 	l.origin = Origin(notary.Group, roster())
@@ -104,7 +111,7 @@ func (l *Ledger) setSeats(seats *Seats) {
 
 // View returns the present view.
 func (l *Ledger) View() View {
-	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf}
+	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf, PoolVersion: l.gate.PoolVersion()}
 }
 
 func (l *Ledger) sessionOf(node string) uint64 {
@@ -176,6 +183,9 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 		o.Forged = forged
 	case p.party != "":
 		l.applyBatch(e, p, &o)
+		if err := l.gate.Outdated(); err != nil {
+			return Outcome{Outdated: err}
+		}
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
 		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
@@ -237,6 +247,9 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 			continue
 		}
 		p.commands[i] = l.machine.Apply(p.party, command)
+		if l.gate.Outdated() != nil {
+			return
+		}
 		o.Cost.Work += l.work(command)
 	}
 	if b.Node == l.notary.Node {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -53,7 +54,7 @@ var ErrSnapshotFormat = errors.New("the snapshot has a newer format; upgrade thi
 // Restore replaces the state with a snapshot's, if its content matches its
 // certificate. Whether to believe the certificate is the caller's decision.
 func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
-	if head.GetVersion() > wire.Version {
+	if versions.Pool(head.GetVersion()) > versions.Newest {
 		return ErrSnapshotFormat
 	}
 	cert, state := head.GetCertificate(), head.GetLedger()

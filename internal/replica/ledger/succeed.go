@@ -13,5 +13,5 @@ func (l *Ledger) Succeed() *wire.Snapshot {
 	l.recent, l.signedTerms = nil, 0
 	l.setSeats(firstSeats(l.roster.Load()))
 	l.seats.At = l.applied.Index
-	return &wire.Snapshot{Version: wire.Version, Certificate: l.statement(), Ledger: l.State()}
+	return &wire.Snapshot{Version: uint32(l.gate.PoolVersion()), Certificate: l.statement(), Ledger: l.State()}
 }

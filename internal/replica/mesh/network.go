@@ -20,6 +20,7 @@ const (
 	Standard
 	Charter
 	History
+	Releases
 	channelCount
 )
 

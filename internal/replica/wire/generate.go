@@ -6,7 +6,9 @@
 // changes its meaning. A peer may send anything, so its bytes pass Swells before they are decoded.
 package wire
 
+import "github.com/airpact/airpact/internal/base/versions"
+
 //go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size wire.proto
 
-// Version is the format of messages, snapshot headers and stored state.
-const Version = 4
+// Version marks messages, snapshot headers and stored state until a log has passed a gate. From then on its pool version does.
+const Version = versions.First

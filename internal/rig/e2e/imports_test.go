@@ -16,7 +16,8 @@ const module = "github.com/airpact/airpact/"
 // and those below.
 var layers = [][]string{
 	{"cmd", "bench", "internal/rig/e2e"},
-	{"internal/rig/chaos"},
+	{"internal/rig/recorded"},
+	{"internal/rig/chaos", "internal/rig/variant"},
 	{"internal/rig/sim"},
 	{"internal/rig/link"},
 	{"internal/rig/check"},

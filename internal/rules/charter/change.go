@@ -67,8 +67,11 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 	case a.Charter.Amendments != c.Amendments+1:
 		return nil, ErrApplied
 	}
-	if signed := len(c.Signers(a)); signed < c.Majority() {
-		return nil, fmt.Errorf("the amendment has %d good signatures and needs %d", signed, c.Majority())
+	if signed := len(c.Signers(a)); signed < c.Needs(a) {
+		return nil, fmt.Errorf("the amendment has %d good signatures and needs %d", signed, c.Needs(a))
+	}
+	if err := c.CheckGate(a); err != nil {
+		return nil, err
 	}
 	next := a.Charter.Clone()
 	next.Version, next.recent = c.Version+1, c.recentWith(Change{Amendment: a})

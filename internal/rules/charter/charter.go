@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -43,6 +44,8 @@ type Charter struct {
 	Amendments uint64 `json:"amendments"`
 	// Edition is the one in force; 0 in a pool founded by v0.1.0.
 	Edition uint8 `json:"edition,omitempty"`
+	// PoolVersion is zero for versions.First, so read it with InForce. Only a gate changes it: see gate.go.
+	PoolVersion versions.Pool `json:"pool_version,omitempty"`
 	// RoundTripMS is the expected round trip between providers.
 	RoundTripMS int `json:"round_trip_ms"`
 	// CertifiedOnly forbids answers that only a bare majority holds. The pool then
@@ -165,6 +168,7 @@ func New(pool string, roundTrip time.Duration, providers []Provider) (*Charter, 
 		Format: Format, Pool: pool, Version: 1, Edition: LatestEdition, Providers: providers,
 		RoundTripMS: int(roundTrip.Milliseconds()),
 	}
+	c.SetInForce(versions.Newest)
 	c.Quotas = defaultQuotas(c.Outlines())
 	if err := c.Validate(); err != nil {
 		return nil, err
@@ -174,6 +178,9 @@ func New(pool string, roundTrip time.Duration, providers []Provider) (*Charter, 
 
 // Parse reads and validates the JSON form.
 func Parse(text []byte) (*Charter, error) {
+	if err := checkReadable(text); err != nil {
+		return nil, err
+	}
 	c := new(Charter)
 	if err := Decode(text, c); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -51,6 +52,8 @@ func (c *Charter) checkSettings() error {
 		return errors.New("version: starts at 1")
 	case c.Edition > LatestEdition:
 		return fmt.Errorf("edition: this release knows editions up to %d, not %d", LatestEdition, c.Edition)
+	case c.PoolVersion != 0 && c.PoolVersion <= versions.First:
+		return fmt.Errorf("pool_version: leave it out, or make it more than %d", versions.First)
 	case c.RoundTripMS < 0 || c.RoundTripMS > maxRoundTripMS:
 		return fmt.Errorf("round_trip_ms: must be 0 to %d", maxRoundTripMS)
 	case len(c.Providers) == 0 || len(c.Providers) > MaxProviders:

@@ -125,16 +125,16 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 }
 
 // EncodeTrial returns a command in a form that changes no entry, or nil if it has none.
-func EncodeTrial(command Command) []byte {
+func (x *Index) EncodeTrial(command Command) []byte {
 	switch c := command.(type) {
 	case *Commit:
 		trial := *c
 		trial.Trial = true
-		return Encode(&trial)
+		return x.Encode(&trial)
 	case *Activate:
 		trial := *c
 		trial.Trial = true
-		return Encode(&trial)
+		return x.Encode(&trial)
 	}
 	return nil
 }

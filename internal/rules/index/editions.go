@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -11,7 +12,7 @@ import (
 //
 // Releases before v0.4.0 wrote legacyFormat, and took their edition (0, 1 or 2) from the
 // charter. v0.4.0 wrote formerFormat, and 280435f format 3. The code has a switch for each, which is
-// set for that format and all before it: legacy, former and before4. A state starts with all set. The first command in a later
+// set for that format and all before it: legacy, former and before4. A state starts with all set. Up to format 4, the first command in a later
 // format moves it to that format's rules for good, so an upgraded pool needs no amendment.
 // From then on a command in an earlier format is Invalid.
 //
@@ -19,11 +20,18 @@ import (
 
 const legacyFormat, formerFormat = 1, 2
 
-// edition is a format's switches. The zero edition is the present one.
-type edition struct{ legacy, former, before4 bool }
+// edition is a format's switches. The zero edition is format 4.
+type edition struct {
+	legacy, former, before4 bool
+	// gated is the number of a later format, which only a gate brings in (gate.go), or else zero.
+	gated byte
+}
 
 func editionOf(format byte) (_ edition, known bool) {
-	return edition{legacy: format == legacyFormat, former: format <= formerFormat, before4: format < 4}, format >= legacyFormat && format <= Format
+	if format > Format {
+		return edition{gated: format}, format <= versions.Newest.Formats().Index
+	}
+	return edition{legacy: format == legacyFormat, former: format <= formerFormat, before4: format < 4}, format >= legacyFormat
 }
 
 func (e edition) number() byte {
@@ -35,10 +43,16 @@ func (e edition) number() byte {
 	case e.before4:
 		return 3
 	}
-	return Format
+	return max(Format, e.gated)
 }
 
-func (s *state) edition() edition { return edition{s.legacy.Load(), s.former.Load(), s.before4.Load()} }
+func (s *state) edition() edition {
+	if s.before4.Load() || s.rules.Load() == nil {
+		return edition{legacy: s.legacy.Load(), former: s.former.Load(), before4: s.before4.Load()}
+	}
+	e, _ := editionOf(s.version().Formats().Index)
+	return e
+}
 
 func (s *state) setEdition(e edition) {
 	s.legacy.Store(e.legacy)
@@ -83,7 +97,9 @@ func (s *state) adopt(party string, p *Prepared) {
 	switch {
 	case p.command == nil:
 		// It could not be read, and says nothing of who wrote it.
-	case p.writtenIn.number() < s.edition().number():
+	case !p.writtenIn.before4 && !p.preparedIn.before4:
+		// From format 4 on, only a gate changes the rules.
+	case p.writtenIn.number() < min(Format, s.edition().number()):
 		p.step = answer(because(Invalid, "the command is from an earlier release"))
 	case p.writtenIn != p.preparedIn:
 		s.migrateTo(p.writtenIn)
@@ -93,7 +109,7 @@ func (s *state) adopt(party string, p *Prepared) {
 
 // migrateTo takes the state through each format in turn, so that a migration meets only the format before it.
 func (s *state) migrateTo(target edition) {
-	for format := s.edition().number() + 1; format <= target.number(); format++ {
+	for format := s.edition().number() + 1; format <= min(Format, target.number()); format++ {
 		next, _ := editionOf(format)
 		s.setEdition(next)
 		if format == 3 {

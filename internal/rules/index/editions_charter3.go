@@ -4,7 +4,10 @@ package index
 
 import "github.com/airpact/airpact/internal/rules/charter"
 
-// namesSenders reports whether an amendment has a field that made it invalid in an earlier release's log.
-func namesSenders(a *charter.Amendment) bool {
-	return a != nil && a.Charter != nil && a.Charter.Standard.Senders != nil
+// hasFieldsOfFormat4 reports whether an amendment has a field that made it invalid in an earlier release's log.
+func hasFieldsOfFormat4(a *charter.Amendment) bool {
+	if a == nil || a.Charter == nil {
+		return false
+	}
+	return a.Charter.Standard.Senders != nil || a.Charter.PoolVersion != 0
 }

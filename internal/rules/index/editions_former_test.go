@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/gob"
-	"fmt"
 	"io"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/rig/recorded"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
@@ -34,17 +34,12 @@ type machine interface {
 	Prepare(party string, command []byte) any
 	Apply(party string, prepared any) any
 	Hash() [32]byte
+	Reset()
 	Snapshot() (func(io.Writer) error, func())
 	Restore(io.Reader, [32]byte) error
 }
 
-func outcomeOf(m machine, party string, command []byte) string {
-	result := m.Apply(party, m.Prepare(party, command))
-	if standard, ok := result.(*registry.Result); ok {
-		return fmt.Sprint(standard.Outcome)
-	}
-	return result.(*index.Verdict).Outcome.String()
-}
+var outcomeOf = recorded.Apply
 
 func TestALogOfV040ReachesItsHashAndThenTakesThePresentRules(t *testing.T) {
 	for name, standard := range map[string]bool{"v0.4.0": false, "v0.4.0-standard": true, "v0.4.0-plain-overlap": true} {

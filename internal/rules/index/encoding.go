@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -14,7 +15,7 @@ import (
 // This file lays out commands and entries as bytes. Logs and snapshots hold them, and the
 // state's hash covers them, so a layout that has been released never changes.
 
-// Format is the first byte of every encoded command, entry and snapshot.
+// Format is the first byte of every encoded command, entry and snapshot, in a pool that has passed no gate.
 const Format = 4
 
 // commandTypes is indexed by a command's second byte. Only ever append to it.
@@ -27,9 +28,13 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](), reflect.TypeFor[*Sight](),
 }
 
-// Encode returns the bytes to propose. It does not change c.
-func Encode(c Command) []byte {
-	k := &codec{buf: append(make([]byte, 0, 160), Format, byte(slices.Index(commandTypes, reflect.TypeOf(c))))}
+// Encode returns a command in Format, which every version takes. It does not change c.
+// It leaves out the fields of later versions, so a node uses Index.Encode.
+func Encode(c Command) []byte { return encodeIn(versions.First, c) }
+
+func encodeIn(v versions.Pool, c Command) []byte {
+	k := &codec{buf: append(make([]byte, 0, 160), v.Formats().Index, byte(slices.Index(commandTypes, reflect.TypeOf(c))))}
+	k.edition, _ = editionOf(k.buf[0])
 	c.fields(k)
 	return appendCall(k.buf, c)
 }
@@ -166,7 +171,7 @@ func (c *Terms) fields(k *codec) {
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
 func (c *Amend) fields(k *codec) {
 	document(k, &c.Amendment, maxChangeBytes)
-	if k.before4 && namesSenders(c.Amendment) {
+	if k.before4 && hasFieldsOfFormat4(c.Amendment) {
 		k.fail(errEncoding)
 	}
 	k.trailing(&c.JudgedOn)

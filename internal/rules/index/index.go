@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"sync"
@@ -31,7 +32,7 @@ type Index struct {
 // New returns an empty index under the pool's first charter.
 func New(first *charter.Charter) (*Index, error) {
 	r, err := newRules(first.Clone(), nil)
-	if err != nil {
+	if err := cmp.Or(err, first.InForce().Check()); err != nil {
 		return nil, fmt.Errorf("index: %w", err)
 	}
 	x := &Index{first: r}
@@ -83,6 +84,10 @@ func (x *Index) Prepare(party string, command []byte) any {
 
 // read decodes and prepares p.data.
 func (x *Index) read(party string, p *Prepared) {
+	if aheadOf(p.bill.version, p.data) {
+		p.step = answer(because(Invalid, "%v", errEncoding))
+		return
+	}
 	c, err := Decode(p.data, false, &p.bill)
 	if err != nil {
 		p.step = answer(because(Invalid, "%v", err))

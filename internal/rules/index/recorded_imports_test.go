@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +12,8 @@ import (
 // admission and a lift by hand reach stand-ins, and the first import's turn and a stale copy are refused.
 func TestAStandInOf280435fStaysUntilASwitchLiftsIt(t *testing.T) {
 	r := readRecordings(t, "280435f-imports.logs.gz")[0]
-	whole, resumed := r.empty(t), r.empty(t)
-	r.replay(t, whole, 0)
-	require.NoError(t, resumed.Restore(bytes.NewReader(r.Snapshot), r.MiddleHash))
-	r.replay(t, resumed, r.Middle)
+	whole, _, err := r.Replay()
+	require.NoError(t, err)
 
 	x := whole.Index()
 	id := func(name string) index.ID { return index.BrandOf("a").On(index.ImportedID("fire", name)) }
@@ -32,5 +29,5 @@ func TestAStandInOf280435fStaysUntilASwitchLiftsIt(t *testing.T) {
 	next := &index.Switch{Authority: "fire", Set: "land", Lifts: standIns, Since: began, Began: began, Follows: x.LastChange("fire", "land").Seq, Basis: x.Seq()}
 	require.Equal(t, "done", outcomeOf(whole, "a", index.Encode(next)))
 	require.Zero(t, x.Usage("a").Entries)
-	r.requireRestores(t, whole)
+	requireRestores(t, r, whole)
 }

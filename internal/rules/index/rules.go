@@ -174,6 +174,9 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		if v := cmp.Or(s.checkFreed(old, freed), s.checkCards(old.charter, next.charter)); v != nil {
 			return v
 		}
+		if to := next.charter.InForce(); to != s.version() && !s.reachGate(to) {
+			return because(WrongState, "%v", to.Check()) // Nobody is told this, since the log stops here.
+		}
 		s.orphanRestrictions(old.charter, next.charter)
 		s.setRules(next.withTerms(s.termsUnder(next)))
 		s.noteKeys(old.charter, next.charter)

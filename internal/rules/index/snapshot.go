@@ -57,6 +57,9 @@ func (s *state) fields(k *codec) {
 			return
 		}
 		r, err := newRules(c, terms)
+		if err == nil {
+			err = c.InForce().Check()
+		}
 		if err != nil {
 			k.fail(err)
 			return

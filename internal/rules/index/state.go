@@ -43,7 +43,8 @@ type state struct {
 
 	// These may be read without a lock. The shown ones are as the last whole command left them.
 	rules                             atomic.Pointer[rules]
-	legacy, former, before4           atomic.Bool // see editions.go
+	legacy, former, before4           atomic.Bool   // see editions.go
+	lastGate                          atomic.Uint32 // the version of the last gate that this copy has reached, which no snapshot holds
 	shownSeq, shownFloor              atomic.Uint64
 	shownNow, shownSteady             atomic.Int64
 	shownPresent, shownHeard          atomic.Int64

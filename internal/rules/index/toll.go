@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -54,6 +55,8 @@ type Bill struct {
 	// exempt is set for a Clock.
 	exempt bool
 	stage  billStage
+	// version is the pool version under which the command was read.
+	version versions.Pool
 	// worked is what searching for the command, or refusing it, has cost this node.
 	worked int64
 }
@@ -126,6 +129,7 @@ func (x *Index) correctForecasts(s *state) {
 // ReadAhead calls read, which decodes and prepares a command and fills in its bill, as
 // often and as far as party seems able to pay for. Pay does the rest. Any goroutine may call it.
 func (x *Index) ReadAhead(party string, b *Bill, bytes int, read func()) {
+	b.version = x.PoolVersion()
 	f, free := x.forecasts.of(party), b.exempt || x.Legacy()
 	if !free && f.usual.Load() >= usualDebt {
 		return
@@ -152,6 +156,9 @@ func (x *Index) Pay(party string, b *Bill, bytes int, read func()) *Verdict {
 func (x *Index) pay(party string, b *Bill, bytes int, read func()) *Verdict {
 	s := x.state.Load()
 	s.paid = b
+	if b.version != s.version() { // The gate has come since it was read.
+		b.version, b.stage = s.version(), unread
+	}
 	t, steady := new(tolls), s.clock.steady
 	if a := s.accounts[party]; a != nil && !s.legacy.Load() {
 		t = &a.tolls

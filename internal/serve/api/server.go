@@ -73,6 +73,9 @@ type Log interface {
 
 // Config is what a Server is made from.
 type Config struct {
+	// Upgrade, if set, describes the pool's programs.
+	Upgrade func() *client.Upgrade
+
 	// Node is the node's name, and Version the program's.
 	Node, Version     string
 	Provider          *provider.Provider

@@ -32,6 +32,15 @@ func (s *Server) Status() client.Status {
 	}
 }
 
+// FullStatus is Status with the pool's programs.
+func (s *Server) FullStatus() client.Status {
+	status := s.Status()
+	if s.config.Upgrade != nil {
+		status.Upgrade = s.config.Upgrade()
+	}
+	return status
+}
+
 func logStatus(s replica.Status) client.LogStatus {
 	status := client.LogStatus{
 		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
@@ -54,7 +63,7 @@ func logStatus(s replica.Status) client.LogStatus {
 }
 
 func (s *Server) getStatus(ctx context.Context, c *Call) error {
-	status := s.Status()
+	status := s.FullStatus()
 	status.Events = s.events(ctx, c)
 	return c.JSON(http.StatusOK, status)
 }

@@ -97,7 +97,7 @@ func guarded(files http.Handler, policy string) http.Handler {
 
 // health needs no credential, as /v1/status needs none: it must answer while the book is down.
 func (c *console) health(_ context.Context, call *api.Call) error {
-	status := c.server.Status()
+	status := c.server.FullStatus()
 	return call.JSON(http.StatusOK, struct {
 		Status client.Status `json:"status"`
 		Pool   health.Pool   `json:"pool"`

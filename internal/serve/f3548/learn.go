@@ -202,7 +202,7 @@ func (l *learner) record(ctx context.Context, r *registry.Reference, priority ui
 		Action: &wire.Command_LearnPriority{LearnPriority: &wire.LearnPriority{Priority: priority}},
 	}
 	rand.Read(command.Nonce)
-	pending, err := l.Log.Submit(registry.Encode(command), replica.Ordinary)
+	pending, err := l.Log.Submit(l.Registry.Encode(command), replica.Ordinary)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (s *Server) propose(ctx context.Context, rare int64, command *wire.Command,
 		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
 			command.Basis, command.AnswerBy = basis, s.Proposer.AnswerBy()
 			return attempts.Try{
-				Command: registry.Encode(command),
+				Command: s.Registry.Encode(command),
 				Undoes:  func() index.Undoing { return s.Registry.Undoes(command) },
 			}, nil
 		},

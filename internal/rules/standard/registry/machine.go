@@ -19,12 +19,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
-// Format is the first byte of a standard command. The index's own have lower ones.
+// Format is the first byte of a standard command, in a pool that has passed no gate. The index's own have lower ones.
 // 280435f wrote format3, v0.4.0 formerFormat, and releases before it legacyFormat. Each is replayed by its own rules.
 const Format, format3, formerFormat, legacyFormat = 0x83, 0x82, 0x81, 0x80
 
@@ -97,7 +98,20 @@ func (m *Machine) interrupt() {
 	}
 }
 
-// Encode returns the bytes to propose.
+// PoolVersion implements ledger.Gated.
+func (m *Machine) PoolVersion() versions.Pool { return m.index.PoolVersion() }
+
+// Outdated implements ledger.Gated.
+func (m *Machine) Outdated() error { return m.index.Outdated() }
+
+// Encode returns the bytes to propose to this machine.
+func (m *Machine) Encode(c *wire.Command) []byte {
+	data := Encode(c)
+	data[0] = m.PoolVersion().Formats().Standard
+	return data
+}
+
+// Encode returns a command in Format, which every version takes.
 func Encode(c *wire.Command) []byte {
 	data := make([]byte, 1+c.SizeVT())
 	data[0] = Format
@@ -110,21 +124,21 @@ type step func(*state) *Result
 
 // Prepare implements replica.Machine.
 func (m *Machine) Prepare(party string, data []byte) any {
-	if len(data) == 0 || data[0] < legacyFormat || data[0] > Format {
+	if len(data) == 0 || data[0] < legacyFormat || data[0] > versions.Newest.Formats().Standard {
 		return m.index.Prepare(party, data)
 	}
-	p := &prepared{bytes: len(data)}
+	p := &prepared{data: data}
 	p.read = func() { p.next = m.read(party, data, &p.Bill) }
-	m.index.ReadAhead(party, &p.Bill, p.bytes, p.read)
+	m.index.ReadAhead(party, &p.Bill, len(p.data), p.read)
 	return p
 }
 
 // prepared is a standard command, as far as it has been read.
 type prepared struct {
 	index.Bill
-	bytes int
-	read  func()
-	next  step
+	data []byte
+	read func()
+	next step
 }
 
 // Work implements ledger.Weigher.
@@ -138,7 +152,7 @@ func (m *Machine) SetSeats(sets []map[string]string, certifying func(n int) int)
 }
 
 func (m *Machine) applyStandard(s *state, party string, p *prepared) *Result {
-	if v := m.index.Pay(party, &p.Bill, p.bytes, p.read); v != nil {
+	if v := m.index.Pay(party, &p.Bill, len(p.data), p.read); v != nil {
 		return &Result{Outcome: Again, Reason: v.Reason, Unpaid: true}
 	}
 	result := p.next(s)
@@ -168,10 +182,13 @@ func (m *Machine) Apply(party string, command any) (result any) {
 	l := m.trail.begin()
 	defer l.applied.Done()
 	s := m.state.Load()
-	if standard, ok := command.(*prepared); ok {
-		result = m.applyStandard(s, party, standard)
-	} else {
+	switch standard, ok := command.(*prepared); {
+	case !ok:
 		result = m.index.Apply(party, command)
+	case standard.data[0] > m.PoolVersion().Formats().Standard: // An earlier program leaves it to the index, which refuses it.
+		result = m.index.Apply(party, m.index.Prepare(party, standard.data))
+	default:
+		result = m.applyStandard(s, party, standard)
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())

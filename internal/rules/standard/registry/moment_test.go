@@ -34,7 +34,7 @@ func diskAt(lng float64) *geo.Plan {
 	return plan
 }
 
-func versions(f found) string {
+func ovnsOf(f found) string {
 	var names []string
 	for _, r := range f.sorted() {
 		names = append(names, fmt.Sprint(r.ID, " v", r.Revision, " ", r.Token))
@@ -91,7 +91,7 @@ func TestASearchShowsAllThatWasThereAtOneMoment(t *testing.T) {
 				f, err := m.search(ctx, q)
 				require.NoError(t, err)
 				shown += len(f)
-				return versions(f)
+				return ovnsOf(f)
 			}
 			moments := []string{search(t.Context())}
 			got := search(interrupted{t.Context(), func() {

@@ -4,7 +4,7 @@ import { call } from "./api";
 import { byId, facts, make, update } from "./dom";
 import { count, listed } from "./format";
 import { nameOf, pool, providerLabel, stateOf, troubleOf } from "./pool";
-import type { Health, LogStatus } from "./types";
+import type { Health, LogStatus, Upgrade } from "./types";
 
 const tones = { agrees: "good", lagging: "warn", "not heard": "warn", silent: "bad", disagrees: "bad" };
 
@@ -50,7 +50,21 @@ function showProviders({ pool: { providers, checkpoint, assurance }, status }: H
   );
 }
 
-function showNode({ status: { node, version, index, book } }: Health): void {
+/** Lists the pool's nodes by the program that they run. */
+function releases({ pool_version, waiting, nodes }: Upgrade): HTMLElement {
+  const byProgram = new Map<string, string[]>();
+  for (const { node, release, runs_up_to } of nodes) {
+    const program = release ? `${release}, up to version ${runs_up_to}` : "Not heard of";
+    byProgram.set(program, [...(byProgram.get(program) ?? []), node]);
+  }
+  return make("div", "",
+    make("h2", "", "Releases"),
+    make("p", waiting ? "warn" : "quiet", `The pool is in version ${pool_version}. ${waiting ?? ""}`),
+    ...[...byProgram].map(([program, names]) => make("p", "", make("b", "", program), make("br", ""), names.join(", "))),
+  );
+}
+
+function showNode({ status: { node, version, index, book, upgrade } }: Health): void {
   const describe = (log: LogStatus) => `${log.leader === node ? "leader" : log.voter ? "seat" : "mirror"}, term ${log.term}, at entry ${count(log.applied)}`;
   const unheard = book.peers.filter((peer) => !peer.heard).map((peer) => peer.node);
   update("pool-node", make("h2", "", "This node"), facts(
@@ -59,7 +73,7 @@ function showNode({ status: { node, version, index, book } }: Health): void {
     ["Index", describe(index)],
     ["Book", describe(book)],
     unheard.length > 0 && ["Not heard", make("span", "bad", unheard.join(", "))],
-  ));
+  ), upgrade && releases(upgrade));
 }
 
 export async function loadHealth(): Promise<void> {

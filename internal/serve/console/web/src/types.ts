@@ -98,8 +98,14 @@ export interface Standing {
   behind: number | null;
 }
 
+export interface Upgrade {
+  pool_version: number;
+  waiting?: string;
+  nodes: { node: string; provider: string; release?: string; runs_up_to?: number }[];
+}
+
 export interface Health {
-  status: { node: string; provider: string; ready: boolean; version: string; index: LogStatus; book: LogStatus };
+  status: { node: string; provider: string; ready: boolean; version: string; index: LogStatus; book: LogStatus; upgrade?: Upgrade };
   pool: { agreed: boolean; assurance: string; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
   now_ms: number;
 }

@@ -1,0 +1,53 @@
+package node
+
+// This file is a node's part in an upgrade: it takes part in the census of programs, and takes its book through the gate.
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/provider/releases"
+	"github.com/airpact/airpact/internal/replica/mesh"
+)
+
+func (n *node) openCensus() error {
+	network := n.mesh.Network(mesh.Releases)
+	n.knownCharter.Store(n.charters.Present)
+	n.census = releases.New(releases.Config{
+		Node: n.config.Name, Provider: n.config.Provider, Program: releases.Program{Release: Version(), Newest: versions.Newest},
+		Network: network, Charter: n.knownCharter.Load,
+		Mirrors: func() bool {
+			log := n.indexLog.Status()
+			return log.Ready && !log.Voter
+		},
+	})
+	network.Listen(n.census.Hear, nil, nil)
+	return nil
+}
+
+func (n *node) describeUpgrade() *client.Upgrade {
+	u := n.census.Describe(n.book.PoolVersion())
+	if n.indexLog.Status().Outdated {
+		u.Waiting = "The pool has passed a gate, and " + n.config.Name + " waits for a newer program."
+	}
+	return u
+}
+
+// passBookGate brings the book to the pool's version, once that cannot be undone and every sibling runs it.
+// Until then a straggler goes on voting in the book, so that one upgraded node can serve for its provider.
+func (n *node) passBookGate(ctx context.Context) {
+	pact := n.charters.Present
+	own, certified := pact.Provider(n.config.Provider), n.standing.Certified >= pact.Version
+	if n.book.PoolVersion() >= pact.InForce() || own == nil || !certified {
+		return
+	}
+	if len(n.census.Lacking(own, pact.InForce())) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChoreInterval)
+	defer cancel()
+	if err := n.book.PassGate(ctx, pact.InForce()); err != nil {
+		n.log.Debug("cannot pass the book's gate yet", "error", err)
+	}
+}

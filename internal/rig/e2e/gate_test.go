@@ -1,0 +1,251 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rig/variant"
+)
+
+const nextVersion = int(variant.NextVersion)
+
+// twoPrograms is a pool whose nodes each run this program or another.
+type twoPrograms struct {
+	*pool.Pool
+	t           *testing.T
+	this, other string
+}
+
+func startTwoPrograms(t *testing.T, providers int, edits []variant.Edit) *twoPrograms {
+	effort.NeedsLong(t)
+	other, err := variant.Build(t.TempDir(), edits, "./cmd/airpact")
+	require.NoError(t, err)
+	p := &twoPrograms{newPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:providers]}), t, binary(t), other}
+	for _, n := range p.Nodes {
+		n.Env = []string{smallSnapshots}
+	}
+	require.NoError(t, p.Start(patient(t)))
+	return p
+}
+
+func (p *twoPrograms) start(program string, nodes ...*pool.Node) {
+	p.Binary = program
+	for _, n := range nodes {
+		require.NoError(p.t, n.Start())
+	}
+}
+
+// roll restarts nodes with a program, one at a time, as docs/upgrading.md says.
+func (p *twoPrograms) roll(program string, nodes ...*pool.Node) {
+	p.t.Helper()
+	for _, n := range slices.Backward(nodes) {
+		n.Stop()
+		p.start(program, n)
+		requireHealthy(p.t, p.NodesOf(n.Provider)...)
+	}
+}
+
+// charter runs one of the other program's commands for a node's provider.
+func (p *twoPrograms) charter(at *pool.Node, args ...string) error {
+	args = slices.Concat([]string{"charter"}, args, []string{"--dir", filepath.Join(p.Dir, at.Provider)})
+	if output, err := exec.CommandContext(patient(p.t), p.other, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+// awaitGate waits until each node of a provider says that the gate waits for something.
+func (p *twoPrograms) awaitGate(at *pool.Node, waiting string) {
+	p.t.Helper()
+	for _, n := range p.NodesOf(at.Provider) {
+		awaitNode(p.t, n, "says: "+waiting, func(s *client.Status) bool { return strings.Contains(s.Upgrade.Waiting, waiting) })
+	}
+}
+
+func (p *twoPrograms) awaitVersions(index, book int, nodes ...*pool.Node) {
+	p.t.Helper()
+	for _, n := range nodes {
+		awaitNode(p.t, n, fmt.Sprintf("serves in version %d, with its book in %d", index, book), func(s *client.Status) bool {
+			return s.Ready && s.Upgrade.PoolVersion == index && s.Upgrade.BookVersion == book
+		})
+	}
+}
+
+// requireStraggles checks that a node says why it has stopped, and answers nothing.
+func (p *twoPrograms) requireStraggles(n *pool.Node) {
+	p.t.Helper()
+	status := awaitNode(p.t, n, "waits for a newer program", func(s *client.Status) bool { return strings.HasPrefix(s.Index.Waiting, "a newer program") })
+	require.False(p.t, status.Ready)
+	c := oneTry(p.t, n, n.Credentials().Operator)
+	_, err := c.Query(patient(p.t), plan(0).Volumes[0].Area())
+	require.Equal(p.t, http.StatusServiceUnavailable, client.StatusOf(err), "%v", err)
+	_, err = c.File(patient(p.t), "at-a-straggler", plan(9500))
+	require.Equal(p.t, http.StatusServiceUnavailable, client.StatusOf(err), "%v", err)
+}
+
+// closeRegion sets terms that bar no flight of the load. The next version refuses them.
+func (p *twoPrograms) closeRegion() error {
+	own := p.Describe().Providers[0]
+	own.Credentials.Operator = own.Credentials.Provider
+	start := departure.Add(48 * time.Hour)
+	_, err := operator(p.t, own).PutTerms(patient(p.t), []client.Closure{{Start: start, End: start.Add(time.Hour), BelowPriority: 1}})
+	return err
+}
+
+func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
+	p := startTwoPrograms(t, 5, variant.NextRelease())
+	load := startJudgedLoad(t, p.Pool)
+	load.awaitMore(t, 20)
+	first, fourth, last := p.Nodes[0], p.Nodes[9:12], p.Nodes[12:]
+	gate := filepath.Join(t.TempDir(), "gate.json")
+
+	t.Log("Three providers upgrade, which is too few for the gate.")
+	p.roll(p.other, p.Nodes[:9]...)
+	p.awaitGate(first, "waits for 1 of these providers")
+	require.NoError(t, p.charter(first, "propose", "--pool-version", fmt.Sprint(nextVersion), "--out", gate))
+	require.ErrorContains(t, p.charter(fourth[0], "sign", gate), "first upgrade")
+	sign := func(at *pool.Node) {
+		eventually(t, at.Provider+" signs", func() error { return p.charter(at, "sign", gate) })
+	}
+	for i := 0; i < 9; i += 3 {
+		sign(p.Nodes[i])
+	}
+	require.ErrorContains(t, p.charter(first, "apply", gate), "3 good signatures and needs 4")
+
+	t.Log("The fourth upgrades, signs and goes back. One of its nodes then has only what the next release wrote.")
+	p.roll(p.other, fourth...)
+	fourth[2].Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(fourth[2].Dir, node.DataDir)))
+	p.start(p.other, fourth[2])
+	requireHealthy(t, fourth...)
+	sign(fourth[0])
+	require.NoError(t, p.closeRegion())
+	load.awaitMore(t, 20)
+	p.roll(p.this, fourth...)
+	p.awaitGate(first, "waits for 1 of these providers")
+	require.ErrorContains(t, p.charter(first, "apply", gate), "would stop nodes of providers that signed it")
+
+	t.Log("The gate passes. The fifth provider has upgraded one mirror, and another is away.")
+	p.roll(p.other, fourth...)
+	p.roll(p.other, last[2])
+	p.awaitGate(first, "an amendment with 4 signatures. It will stop the older nodes of "+last[0].Provider)
+	p.awaitVersions(nextVersion-1, nextVersion-1, p.Nodes...)
+	last[1].Stop()
+	applied := make(chan error, 1)
+	go func() { applied <- p.charter(first, "apply", gate) }()
+	for saved, began := filepath.Join(first.Dir, node.CharterFile), time.Now(); len(applied) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(saved); err == nil {
+			break
+		}
+	}
+
+	t.Log("A node of each signer crashes as the gate is applied.")
+	crashed := []*pool.Node{p.Nodes[1], p.seatOf(p.Nodes[3:6]), p.seatOf(p.Nodes[6:9]), p.Nodes[10]}
+	for _, n := range crashed {
+		n.Kill()
+	}
+	p.start(p.other, crashed...)
+	require.NoError(t, <-applied)
+	p.start(p.this, last[1])
+	p.awaitVersions(nextVersion, nextVersion, p.Nodes[:12]...)
+	require.ErrorContains(t, p.closeRegion(), "this version has none")
+
+	t.Log("The stragglers say why they have stopped, also after a crash, and their provider is served by its third node.")
+	p.requireStraggles(last[0])
+	p.requireStraggles(last[1])
+	load.awaitMore(t, 20)
+	last[0].Kill()
+	p.start(p.this, last[0])
+	p.requireStraggles(last[0])
+	p.awaitVersions(nextVersion, nextVersion-1, last[2])
+	awaitNode(t, last[2], "says what its book waits for", func(s *client.Status) bool {
+		return strings.HasSuffix(s.Upgrade.Waiting, last[0].Name+", "+last[1].Name+".")
+	})
+
+	t.Log("There is no way back now, and trying costs no data.")
+	first.Stop()
+	p.start(p.this, first)
+	select {
+	case <-first.Exited():
+	case <-patient(t).Done():
+	}
+	require.Contains(t, first.LastWords(), "needs a later release")
+	p.start(p.other, first)
+
+	t.Log("The stragglers upgrade, catch up, and take their book through its gate.")
+	for _, n := range last[:2] {
+		awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool {
+			return !slices.ContainsFunc(s.Book.Peers, func(seat client.Peer) bool { return !seat.Agrees })
+		})
+		n.Stop()
+		p.start(p.other, n)
+		awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
+	}
+	p.awaitVersions(nextVersion, nextVersion, p.Nodes...)
+	requireHealthy(t, p.Nodes...)
+	load.awaitMore(t, 20)
+	load.judge(t)
+}
+
+// seatOf returns the node that votes for a provider, or its first while the seat moves.
+func (p *twoPrograms) seatOf(nodes []*pool.Node) *pool.Node {
+	return nodes[max(0, slices.IndexFunc(nodes, func(n *pool.Node) bool {
+		return awaitNode(p.t, n, "answers", func(*client.Status) bool { return true }).Voter
+	}))]
+}
+
+func TestGateThatWasForgottenStopsTheNodeAndKeepsItsData(t *testing.T) {
+	careless := append(variant.Price.Ungated(), variant.Edit{File: "internal/provider/book/gate.go", Old: "h.Write(o.value)", New: ""})
+	p := startTwoPrograms(t, 3, careless)
+	flight, mirror := file(t, operator(t, p.Describe().Providers[0]), 1), p.Nodes[2]
+	mirror.Stop()
+	p.start(p.other, mirror)
+	others := p.Describe().Providers[0]
+	others.Nodes = others.Nodes[:2]
+	c, number := operator(t, others), 1
+	awaitNode(t, mirror, "stops both logs", func(s *client.Status) bool {
+		number++
+		file(t, c, number)
+		return strings.Contains(s.Index.Waiting, "its data is kept") && strings.Contains(s.Book.Waiting, "its data is kept")
+	})
+	mirror.Stop()
+	setAside, _ := filepath.Glob(filepath.Join(mirror.Dir, node.DataDir, "*.damaged*"))
+	require.Empty(t, setAside)
+
+	p.start(p.this, mirror)
+	eventually(t, "the node serves again with the pool's program", func() error {
+		_, err := oneTry(t, mirror, mirror.Credentials().Operator).Flight(patient(t), flight.ID)
+		return err
+	})
+}
+
+func TestGateThatWasForgottenFailsARecordedLog(t *testing.T) {
+	effort.NeedsLong(t)
+	logs := filepath.Join(t.TempDir(), "logs.gz")
+	record := func(edits []variant.Edit, args ...string) error {
+		program, err := variant.Build(t.TempDir(), edits, "./internal/rig/recorded/record")
+		require.NoError(t, err)
+		if output, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	}
+	require.NoError(t, record(nil, logs, "./internal/rules/index", "-run", "Terms|Gate"))
+	require.NoError(t, record(variant.NextRelease(), "-check", logs))
+	for _, change := range []variant.Change{variant.Verdict, variant.Price, variant.Field} {
+		require.ErrorContains(t, record(change.Ungated(), "-check", logs), "differs", change.Name)
+	}
+}
