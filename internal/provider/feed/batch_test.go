@@ -114,6 +114,6 @@ func TestTheMatcherAgreesWithTestingEveryArea(t *testing.T) {
 				want = append(want, fmt.Sprint(i))
 			}
 		}
-		require.ElementsMatch(t, want, m.match([]*record{{arriving: plan}})[0].put)
+		require.ElementsMatch(t, want, m.idsAt(m.match([]*record{{arriving: plan}})[0].put))
 	})
 }

@@ -17,7 +17,7 @@ const (
 	maxFinders    = 4
 	finderChanges = 32
 	// These bound what is held for a list of changes, and the room that is kept for the next change.
-	mostIDs, keptIDs = 1 << 16, 1 << 10
+	mostSites, keptSites = 1 << 16, 1 << 10
 )
 
 // site is an area, and all of a reader's subscriptions to exactly that area. A
@@ -56,12 +56,13 @@ type matcher struct {
 
 	finders [maxFinders]finder
 	matches []match
+	ids     []string
 }
 
-// match is the subscriptions that a change concerns.
+// match is the sites that a change concerns.
 type match struct {
 	change       *record
-	put, removed []string
+	put, removed []*site
 }
 
 func newMatcher() *matcher {
@@ -104,19 +105,19 @@ func (m *matcher) remove(id string) bool {
 }
 
 // match returns the matches of the first changes: all of them, unless they have
-// mostIDs. They are good until the next call.
+// mostSites. They are good until the next call of any method.
 func (m *matcher) match(changes []*record) []match {
 	m.matches = slices.Grow(m.matches[:0], len(changes))[:len(changes)]
-	var taken, ids atomic.Int64
+	var taken, found atomic.Int64
 	work := func(f *finder) {
-		for ids.Load() < mostIDs {
+		for found.Load() < mostSites {
 			k := int(taken.Add(1)) - 1
 			if k >= len(changes) {
 				return
 			}
 			into := &m.matches[k]
 			f.find(m, changes[k], into)
-			ids.Add(int64(len(into.put) + len(into.removed)))
+			found.Add(int64(len(into.put) + len(into.removed)))
 		}
 	}
 	var others sync.WaitGroup
@@ -131,7 +132,7 @@ func (m *matcher) match(changes []*record) []match {
 // release lets go of the change, and of any room that few changes need.
 func (c *match) release() {
 	c.change = nil
-	if cap(c.put)+cap(c.removed) > keptIDs {
+	if cap(c.put)+cap(c.removed) > keptSites {
 		*c = match{}
 	}
 }
@@ -148,9 +149,9 @@ func (f *finder) find(m *matcher, change *record, into *match) {
 	if len(m.byArea) <= fewSites {
 		for _, s := range m.byArea {
 			if s.overlaps(change.arriving) {
-				into.put = append(into.put, s.ids...)
+				into.put = append(into.put, s)
 			} else if s.overlaps(change.leaving) {
-				into.removed = append(into.removed, s.ids...)
+				into.removed = append(into.removed, s)
 			}
 		}
 		return
@@ -161,15 +162,27 @@ func (f *finder) find(m *matcher, change *record, into *match) {
 	into.removed = f.overlapping(m, into.removed, change.leaving)
 }
 
-// overlapping appends the ids at the sites that overlap plan and that f has not found in this round.
-func (f *finder) overlapping(m *matcher, ids []string, plan *geo.Plan) []string {
+// overlapping appends the sites that overlap plan and that f has not found in this round.
+func (f *finder) overlapping(m *matcher, sites []*site, plan *geo.Plan) []*site {
 	if plan == nil {
-		return ids
+		return sites
 	}
 	m.index.Near(plan, func(i int, h space.Handle, _ int) {
 		if f.found[h] != f.round && m.sites[h].rough.Overlaps(plan, i) {
-			f.found[h], ids = f.round, append(ids, m.sites[h].ids...)
+			f.found[h], sites = f.round, append(sites, m.sites[h])
 		}
 	})
-	return ids
+	return sites
+}
+
+// idsAt returns the subscriptions at some sites. They are good until the next call of any method.
+func (m *matcher) idsAt(sites []*site) []string {
+	if len(sites) == 1 {
+		return sites[0].ids
+	}
+	m.ids = m.ids[:0]
+	for _, s := range sites {
+		m.ids = append(m.ids, s.ids...)
+	}
+	return m.ids
 }

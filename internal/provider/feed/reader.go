@@ -309,9 +309,9 @@ func (r *Reader) give(use func(Event) bool) {
 	for more := true; len(r.matches) > 0; r.matches = r.matches[1:] {
 		m := &r.matches[0]
 		var entry []byte
-		for k, ids := range [...][]string{m.removed, m.put} {
+		for k, sites := range [...][]*site{m.removed, m.put} {
 			place := 2*m.change.Cursor - 1 + uint64(k)
-			if len(ids) == 0 || place <= r.cursor.place {
+			if len(sites) == 0 || place <= r.cursor.place {
 				continue
 			}
 			if !more {
@@ -321,7 +321,7 @@ func (r *Reader) give(use func(Event) bool) {
 				entry = r.encode(m.change)
 			}
 			r.cursor.place, r.cursor.lineage = place, m.change.History
-			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: ids})
+			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: r.matcher.idsAt(sites)})
 		}
 		m.release()
 	}
