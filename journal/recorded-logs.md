@@ -28,4 +28,6 @@ Our wrong guess was that the tests of costly plans would cover every price. A pr
 
 ## For the next release
 
-Repeat the tap on the release's commit, and write a slice of `recording` from `recorded_test.go` with gob and gzip. Leave out any log with a command whose first byte the next format will take, since that command is invalid only for now.
+`internal/rig/recorded/record` repeats the tap in one command, through `-overlay`. It keeps each test's two longest logs, and does not choose by coverage. It makes no log to land between the free work and the most that may be drawn, so lower each price once at the release, and add a test for any that goes unnoticed.
+
+A command in the next format may stay in a log, since it is invalid until a gate. A log that reaches a gate is left out.

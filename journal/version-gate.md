@@ -1,0 +1,64 @@
+# The version gate
+
+## The problem
+
+Up to 280435f, all providers had to stop together to upgrade, and nobody could go back. Five rivals will not agree on a window. Reading that release showed five causes:
+
+1. Peers had to match `wire.Version` exactly, and a start wrote it to the disk at once.
+2. The first command in a new format, from any one provider, changed the rules for good.
+3. An old index called a newer command invalid and carried on, while a new one applied it.
+4. A charter with a new field looked malformed.
+5. The book's hash was zero, so siblings that differed went unnoticed.
+
+## What we chose
+
+The charter has a pool version, and a program acts by that and never by its own release. The charter is already hashed, in snapshots, in each node's folder, signed by providers and offered again if it is undone. So the gate is an amendment, and needed no command or recovery of its own.
+
+The options below were weighed by argument. Only the chosen ones were built.
+
+### What stops an old program
+
+| Option | Against |
+|---|---|
+| Any command that is too new, as in the book | One rival could stop every old node with one byte. Before the gate, new programs would have to skip the command that old ones stop at |
+| A signed gate that a peer shows it, among the charter's changes | A gate that was signed and then lapsed still looks valid to a node that was away, so a liar could stop that node at every start |
+| **The gate in the log; or later messages from a sibling, or from two rivals** | |
+
+Our first plan was the first row. Now a command that is ahead of the version is invalid in both programs, at the same toll, and after the gate the old program applies nothing. The old program must judge the gate itself, so a gate may change nothing else.
+
+Messages are needed too, since a node that ignores its peers is never sent the gate.
+
+### A gate that is undone
+
+A gate with only `majority` can be undone by a liar. We considered a second entry that puts it in force once it is certified. But a node learns of certifying outside the log, so an entry cannot prove that.
+
+It is also needless. The signatures stand whether or not the entry does, and nodes offer an undone amendment again. A new program takes messages of both versions, so it goes back and forth with its log. A command in the new format is anchored after the gate, and is void without it. A straggler stays stopped until it restarts. Only the book's gate waits for `certified`, since another log cannot be undone with this one.
+
+### Commands that are under way
+
+They could be refused and sent again, which needs a new outcome in every write path. Instead the rules follow the state's version, and a command's format says only how to read it. A command that was read before the gate is read again at its turn, so its toll and search are the new version's at every node. Open tickets are dropped at the gate, for the same reason.
+
+### How many sign
+
+Those that have not upgraded stop, so the signers must be able to certify alone: four of five. In a pool of three that would be a veto, so two will do. Two could remove the third anyway.
+
+### The book
+
+A straggler could close altogether. But a provider that had upgraded one node of three would then lose its book's majority. So only its index stops, and the book's gate waits for every sibling.
+
+A hash of the book's content needs the old value at every put, and a scan at every range deletion. We chain the writes that took effect instead. That costs no read, and differs from the first transaction that siblings decide differently. It does not notice a record that changes by itself and is never tested; tables' checksums cover damage. Siblings replay 280435f's commands from different snapshots, so the hash starts with the first command of format 2.
+
+### A node that differs
+
+It used to set its data aside and rebuild. If the cause is its program, it would differ again, and answer wrongly for up to a second each time. So it rebuilds only while every node that it has heard of runs its program. That also stops a node with bad memory during an upgrade, which we accept.
+
+## How it is tested
+
+`internal/rig/variant` builds a made-up next release with `-overlay`. A build tag would have left hooks in the released source. The cost is that each edit looks for a line of source, and fails by name if that has gone.
+
+The first recorded logs failed under the properly gated next release. One log ended in a gate, which the recording program stopped at and the next one passed. Such logs are now left out.
+
+## Not done
+
+- The table of versions has the formats of commands, entries, messages and snapshots' heads. Segments, backups and pages of history are not yet told the version, so the first release that changes one must pass it down.
+- No test undoes a gate, since the simulation runs one program.
