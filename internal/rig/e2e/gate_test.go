@@ -249,3 +249,12 @@ func TestGateThatWasForgottenFailsARecordedLog(t *testing.T) {
 		require.ErrorContains(t, record(change.Ungated(), "-check", logs), "differs", change.Name)
 	}
 }
+
+func TestGateOfTheNextReleasesIndex(t *testing.T) {
+	effort.NeedsLong(t)
+	command, err := variant.Go(t.TempDir(), variant.NextRelease(), "test", "-vet=off", "-v", "./internal/rules/index", "-run", "Gate|TestRecordedLogs")
+	require.NoError(t, err)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: TestAGateTakesEffectAtOneEntry")
+}
