@@ -60,5 +60,5 @@ The first recorded logs failed under the properly gated next release. One log en
 
 ## Not done
 
-- The table of versions has the formats of commands, entries, messages and snapshots' heads. Segments, backups and pages of history are not yet told the version, so the first release that changes one must pass it down.
+- Segments, backups and pages of history take their numbers from package `versions`, but their writers are not yet told the version in force. The first release that changes one must pass it down.
 - No test undoes a gate, since the simulation runs one program.

@@ -26,7 +26,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-var bodyFormat = checked.Format{Magic: "APBOOKTB", Version: 1}
+var bodyFormat = checked.Format{Magic: "APBOOKTB", Version: versions.BookSnapshot}
 
 // body is a snapshot without its tables' content.
 type body struct {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
@@ -15,7 +16,7 @@ import (
 // records in key order. The preamble is a record with an empty key.
 var (
 	snapshotFormat = checked.Format{Magic: "APBOOKSN", Version: 1}
-	backupFormat   = checked.Format{Magic: "APBOOKBK", Version: 1}
+	backupFormat   = checked.Format{Magic: "APBOOKBK", Version: versions.Backup}
 )
 
 // recordHeadBytes holds the lengths of a key (2 bytes) and a value (4).

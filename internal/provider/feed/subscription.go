@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -32,7 +33,7 @@ const (
 const (
 	keyPrefix = "s"
 	// A record is its format, its expiry, its origin and its area. One in plainFormat has no origin.
-	plainFormat, recordFormat = 1, 2
+	plainFormat, recordFormat = 1, versions.Subscription
 	// unconfirmedBit is added to the format of one that came from a backup.
 	unconfirmedBit = 0x80
 	recordHead     = 9

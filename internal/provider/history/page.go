@@ -22,11 +22,12 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Format is the version of pages, stored or sent, and of their proofs.
-const Format = 1
+const Format = versions.HistoryPage
 
 var (
 	be         = binary.BigEndian

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
@@ -18,7 +19,7 @@ const (
 	markBytes     = 2 * slotBytes
 )
 
-var markFormat = checked.Format{Magic: "APMEMARK", Version: 1}
+var markFormat = checked.Format{Magic: "APMEMARK", Version: versions.Mark}
 
 // Mark is a small value in memory that outlives the process but not the boot.
 // A disk that was rolled back does not take the mark with it. One goroutine

@@ -9,10 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: 2}
+var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: versions.SnapshotFile}
 
 const (
 	snapshotHeadBytes = 12 // the index, then the length of the meta

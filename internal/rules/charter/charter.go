@@ -19,7 +19,7 @@ import (
 )
 
 // Format is the version of the JSON form.
-const Format = 1
+const Format = versions.Charter
 
 // An edition is a set of commands and rules. Earlier releases named theirs in the
 // charter, where it now only tells the index how to replay their logs.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
@@ -24,7 +25,7 @@ import (
 // No snapshot of the index starts with magic, which would be a length past its limit.
 const (
 	magic          = "\xff\xff\xff\xffF3548"
-	snapshotFormat = 1
+	snapshotFormat = versions.StandardRecords
 	maxRecords     = 1 << 25
 )
 
