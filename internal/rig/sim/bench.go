@@ -147,7 +147,7 @@ func (l *Load) clearTheWay() (resume func(), err error) {
 		}
 	}
 	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
-	resumeCollector := meter.PostponeCollection(l.requests())
+	resumeCollector := meter.PostponeCollection(l.requests() * l.config.answerWeight())
 	if profile != nil {
 		_ = pprof.StartCPUProfile(profile) // It fails only if a profile is being taken already.
 	}
@@ -190,10 +190,18 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 // events get no more: each event would wake an idle one, at more cost than its reading.
 func (l *Load) procsNeeded() int {
 	const requestsPerProcS = 2500
-	if l.config.Case != "" || l.config.Scenario == "handshakes" {
+	if l.config.Case != "" || l.config.Scenario == "handshakes" || l.config.Scenario == Burst {
 		return runtime.NumCPU() // The other callers' own work must not hold up the requests that are timed.
 	}
 	return 4 + l.requests()/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS
+}
+
+// answerWeight is how many times the Go client's memory the answers and events of a request take.
+func (c Config) answerWeight() int {
+	if c.Client == PlainClient {
+		return 4
+	}
+	return 1
 }
 
 func (l *Load) requests() (count int) {
