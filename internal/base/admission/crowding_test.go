@@ -114,3 +114,18 @@ func TestRefusalsStayQuickThroughAPauseInAnOverload(t *testing.T) {
 		require.Empty(t, l.refused, "a later burst may wait")
 	})
 }
+
+func TestAnUrgentRequestWaitsForAsLongAsItsDeadlineAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, caller := New(1), Caller{Name: "ann"}
+		first := enter(t, s, caller, Read)
+		require.NoError(t, first.Work())
+		time.AfterFunc(patience+time.Second, first.Leave)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+		defer cancel()
+		urgent := &Ticket{Context: ctx}
+		defer urgent.Leave()
+		require.NoError(t, urgent.Enter(s, caller, Urgent))
+		require.NoError(t, urgent.Work())
+	})
+}

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// patience leaves a request that has waited half of its time for the work itself. None waits
-	// past leastTimeLeft before its deadline, since what it then began would be wasted.
+	// patience leaves a request that has waited half of its time for the work itself. An urgent one
+	// waits longer, since a refusal would help nobody. None waits past leastTimeLeft before its deadline,
+	// since what it then began would be wasted.
 	patience, leastTimeLeft = 2 * time.Second, 250 * time.Millisecond
 	// A line stands once it has been served for standsAfter without emptying. A burst or an
 	// election leaves one that drains sooner. Whoever joins a standing line waits only
@@ -116,7 +117,7 @@ func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.
 	if class != Urgent && l.stands(now) {
 		w.until = now.Add(shortPatience)
 	}
-	if !deadline.IsZero() && deadline.Before(w.until) {
+	if !deadline.IsZero() && (class == Urgent || deadline.Before(w.until)) {
 		w.until = deadline
 	}
 	if l.empty() {
