@@ -83,6 +83,9 @@ type holds struct {
 	byOperator map[string]*operatorHolds
 	// standing has this node's own standing holds by operator, oldest first.
 	standing map[string][]*standingHold
+	// changed says that some hold may soon be dropped or released, and not only by its age.
+	changed  bool
+	lookedAt time.Time
 
 	// astray is this node's alone, and needs the lock of its tally.
 	astray []*astrayHold
@@ -158,7 +161,7 @@ func (m *Meter) watchHolds() (stop func()) {
 // release needs mu.
 func (h *holds) release(r holdRelease) {
 	if held, known := h.byKey[r.Key]; known {
-		held.releasedAt = max(r.Seq, 1)
+		held.releasedAt, h.changed = max(r.Seq, 1), h.changed || !held.isStanding()
 	}
 }
 
@@ -204,9 +207,24 @@ func (h *holds) asked(operator string, seq uint64, counts func(key string, held 
 
 func (h *hold) shownBy(seq uint64) bool { return h.releasedAt != 0 && h.releasedAt <= seq }
 
+// isDue reports whether dropHolds should look at every hold now.
+func (h *holds) isDue() bool {
+	const ageInterval = 500 * time.Millisecond
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.changed && time.Since(h.lookedAt) < ageInterval {
+		return false
+	}
+	h.changed, h.lookedAt = false, time.Now()
+	return true
+}
+
 // dropHolds forgets the holds that no longer count, and releases those that nobody else has.
 func (m *Meter) dropHolds() {
 	h, seq := &m.tally.holds, m.index.Seq()
+	if !h.isDue() {
+		return
+	}
 	done := h.spentStanding(false)
 	h.mu.Lock()
 	now := time.Now()
@@ -221,6 +239,8 @@ func (m *Meter) dropHolds() {
 		}
 		if lapsed || held.shownBy(seq) {
 			h.forget(key, held)
+		} else if held.releasedAt != 0 {
+			h.changed = true
 		}
 	}
 	h.mu.Unlock()

@@ -177,6 +177,7 @@ func (h *holds) finish(s *standingHold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.filings--
+	h.changed = h.changed || s.state == closed
 }
 
 // followStanding acts on a hold that has just come to the local book. It needs mu.
@@ -192,6 +193,7 @@ func (h *holds) followStanding(key string, r holdRecord) {
 	}
 	for _, s := range own[:older] {
 		s.advance(closed)
+		h.changed = true
 	}
 }
 
