@@ -117,9 +117,12 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		}
 		return nil, false, err
 	}
-	if a.commit.Seal, err = p.firstSeal(c.Operator, id); err != nil {
-		return nil, false, err
+	if !a.replaces {
+		if a.commit.Seal, err = p.firstSeal(c.Operator, id); err != nil {
+			return nil, false, err
+		}
 	}
+	ownSeal := a.commit.Seal
 	release, err := p.Usage.CountFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err == nil {
 		defer release()
@@ -144,6 +147,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, unknownOutcome()
 	}
 	f, err = p.afterVerdict(ctx, t, flight, v)
+	if err == nil && v.Outcome == index.Created && a.saving != nil {
+		f.sealedBeforeDraft = v.Entry.Seal == ownSeal && v.Entry.PlannedOn == a.commit.Basis
+	}
 	return f, v.Outcome == index.Created, err
 }
 

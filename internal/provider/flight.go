@@ -39,6 +39,8 @@ type Flight struct {
 	Unrecorded bool
 	// Pass and EndSecret are set when one live flight is filed, activated or read.
 	Pass, EndSecret string
+	// sealedBeforeDraft says that this request made the flight and its seal, and that the local book shows its draft.
+	sealedBeforeDraft bool
 }
 
 func (p *Provider) describe(flight string, e *index.Entry, standing index.Standing) *Flight {

@@ -23,6 +23,9 @@ const worthGivingBack = 5 * second
 
 // GiveBack is Report for a report that gives back. With a margin above zero, it also tightens the times of what lies ahead.
 func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (Tracking, error) {
+	if err := confirmCaller(ctx); err != nil { // Its barrier also shows whether the flight has been undone.
+		return Tracking{}, err
+	}
 	if e := p.localFlight(c, flight); e != nil {
 		answered := false
 		t, err := p.giveBack(ctx, e, at, marginUS, func(ctx context.Context, e *index.Entry, r report) (t Tracking, err error) {

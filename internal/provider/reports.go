@@ -39,6 +39,21 @@ type report struct {
 	pass []byte
 }
 
+type confirmKey struct{}
+
+// Unconfirmed returns the context for a report whose credential is still being checked. Most reports only wait
+// for a barrier, and the check can run beside that. The report has no effect until confirm has returned nil.
+func Unconfirmed(ctx context.Context, confirm func() error) context.Context {
+	return context.WithValue(ctx, confirmKey{}, confirm)
+}
+
+func confirmCaller(ctx context.Context) error {
+	if confirm, ok := ctx.Value(confirmKey{}).(func() error); ok {
+		return confirm()
+	}
+	return nil
+}
+
 // Report takes a position of the caller's own flight, whoever has custody.
 func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (Tracking, error) {
 	r := report{Position: at}
@@ -119,6 +134,9 @@ func (p *Provider) trackAtOnce(ctx context.Context, e *index.Entry, r report) (_
 	if sight == nil {
 		return Tracking{}, false, nil
 	}
+	if err := confirmCaller(ctx); err != nil {
+		return Tracking{}, true, err
+	}
 	if !answersFor(p.id, e) {
 		r.proof = index.ProvePass(r.pass, e.ID, p.id)
 	}
@@ -156,6 +174,9 @@ func (r report) isAdmittedBy(e *index.Entry) bool {
 
 // track answers a report, and logs it first if that changes anything. e is fresh.
 func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Tracking, error) {
+	if err := confirmCaller(ctx); err != nil {
+		return Tracking{}, err
+	}
 	if err := p.proposer.AwaitPresent(ctx); err != nil {
 		return Tracking{}, Explain(err)
 	}

@@ -65,8 +65,10 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 			file := func(want time.Duration, what, id string, request *provider.Request) {
 				w.Helper()
 				r.call(token, want, what, func(c provider.Caller) (err error) {
+					guard := r.GuardPass(c, token, id)
 					f, _, err = r.File(w.ctx(), c, id, request)
-					return err
+					require.NoError(w, err)
+					return guard.Check(w.ctx(), f, true)
 				})
 			}
 			file(least+bookWrite, "an operator's first plan", "first", w.request(0.01))
@@ -82,7 +84,12 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 					w.wait(9 * time.Second)
 				}
 			}
-			r.call(token, least, "an activation", func(c provider.Caller) error { return errorOf(r.Activate(w.ctx(), c, "f", "")) })
+			r.call(token, least, "an activation", func(c provider.Caller) error {
+				guard := r.GuardPass(c, token, "f")
+				f, err := r.Activate(w.ctx(), c, "f", "")
+				require.NoError(w, err)
+				return guard.Check(w.ctx(), f, true)
+			})
 			r.call(token, least, "a cancellation", func(c provider.Caller) error { return errorOf(r.Cancel(w.ctx(), c, "first", "")) })
 			r.call(r.Credentials.Provider, least, "a raw reservation", func(c provider.Caller) error {
 				return errorOf2(r.Commit(w.ctx(), c, index.ID{1}, &provider.Request{Plan: w.plan(0, time.Hour, 0.06)}))

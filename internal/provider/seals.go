@@ -79,25 +79,6 @@ func (p *Provider) seal(command index.Command) {
 	}
 }
 
-// GuardPass takes the pass and end secret out of an answer, unless the token that asked may still have them.
-// With those, anyone can report for the flight or end it. wrote says that the request has taken effect.
-//
-// The check at the start of a request is not enough, since a revocation can overtake it and give the flight new
-// ones. This check follows the reading of the flight, so a revocation that it misses will replace what was read.
-func (p *Provider) GuardPass(ctx context.Context, c Caller, token string, f *Flight, wrote bool) (err error) {
-	withheld := c.ReadOnly
-	if !withheld && f.Pass != "" {
-		withheld, err = p.Access.IsRevoked(ctx, token)
-	}
-	if withheld {
-		f.Pass, f.EndSecret = "", ""
-	}
-	if err != nil && wrote {
-		return unknownOutcome()
-	}
-	return err
-}
-
 // sealer implements access.Seals.
 type sealer struct{ p *Provider }
 
@@ -224,12 +205,16 @@ func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) s
 
 // reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.
 func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err error) {
-	if err := p.FreshLogs(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return false, err
 	}
 	key := resealPrefix + operator
 	nonce, pending, err := p.book.Get(key)
 	if !pending {
+		return false, err
+	}
+	anyones := operator == everyOperator || strings.HasPrefix(operator, access.LostCredential)
+	if err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == operator }); err != nil {
 		return false, err
 	}
 	flights, err := p.sealedFlights(ctx)

@@ -230,12 +230,12 @@ func (c Caller) As(operator string) (Caller, error) {
 	return Caller{Operator: operator}, cmp.Or(c.MustBeProvider(), checkOperator(operator))
 }
 
-// IsRevoked reports whether a fresh book lacks a credential that was good. One that has only expired is not revoked.
-func (g *Gate) IsRevoked(ctx context.Context, token string) (bool, error) {
+// IsRevoked reports whether the local book, after freshen, lacks a credential that was good. One that has only expired is not revoked.
+func (g *Gate) IsRevoked(token string, freshen func() error) (bool, error) {
 	if isLogin(token) { // Only its issuer can revoke a login.
 		return false, nil
 	}
-	if err := g.logs.FreshBook(ctx); err != nil {
+	if err := freshen(); err != nil {
 		return true, err
 	}
 	if _, err := g.localCaller(token); err == nil {

@@ -127,3 +127,6 @@ func (k *Keeper) Use(ctx context.Context) error {
 		}
 	}
 }
+
+// IsUsed reports whether Use would have nothing to do.
+func (k *Keeper) IsUsed() bool { return k.state.Load().Stage == used }

@@ -1,6 +1,7 @@
 package providertest
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -204,13 +205,13 @@ func (l *Log) SubmitSince(undos int, command []byte, _ replica.Class) (replica.P
 
 // Barrier implements provider.Log.
 func (l *Log) Barrier(ctx context.Context) error {
-	if takes := time.Duration(l.barrierTakes.Load()); takes > 0 {
-		select {
-		case <-time.After(takes):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := sleep(ctx, time.Duration(l.barrierTakes.Load())); err != nil {
+		return err
 	}
+	return l.prove()
+}
+
+func (l *Log) prove() error {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
 	if l.barriers++; l.cut || l.deposed {
@@ -239,8 +240,23 @@ func (l *Log) Barriers() int {
 	return l.barriers
 }
 
-// BeginBarrier implements book.Log.
-func (l *Log) BeginBarrier() func(context.Context) error { return l.Barrier }
+// BeginBarrier implements book.Log. It proves nothing of what comes after the call.
+func (l *Log) BeginBarrier() func(context.Context) error {
+	ends, err := time.Now().Add(time.Duration(l.barrierTakes.Load())), l.prove()
+	return func(ctx context.Context) error { return cmp.Or(sleep(ctx, time.Until(ends)), err) }
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // Available implements provider.Log.
 func (l *Log) Available() error {

@@ -88,6 +88,11 @@ func (c *Call) useBook(ctx context.Context) error {
 	if c.route.Class == Read || use == ConfirmsAccess || use == IgnoresBook {
 		return nil
 	}
+	if c.server.provider.Backups.IsUsed() {
+		return nil
+	} else if err := c.confirm(); err != nil {
+		return err
+	}
 	switch err := c.server.provider.Backups.Use(ctx); {
 	case err == nil, errors.Is(err, backup.ErrClosed) && use == OutlastsRestore:
 		return nil

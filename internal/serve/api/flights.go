@@ -83,9 +83,14 @@ func detailsOf(details jsontext.Value) ([]byte, error) {
 	return details, nil
 }
 
-func (c *Call) answerFlight(ctx context.Context, status int, flight *provider.Flight, err error) error {
+// guardPass must come before the flight is read or written.
+func (c *Call) guardPass() provider.PassGuard {
+	return c.server.provider.GuardPass(c.Caller, c.Bearer(), c.id())
+}
+
+func (c *Call) answerFlight(ctx context.Context, guard provider.PassGuard, status int, flight *provider.Flight, err error) error {
 	if err == nil {
-		err = c.server.provider.GuardPass(ctx, c.Caller, c.Bearer(), flight, c.route.Class != Read)
+		err = guard.Check(ctx, flight, c.route.Class != Read)
 	}
 	if err == nil {
 		c.beginVersion(status, flight.Entry)
@@ -103,8 +108,9 @@ func (s *Server) putFlight(ctx context.Context, c *Call) error {
 	if c.after.given {
 		return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), request))
 	}
+	guard := c.guardPass()
 	flight, created, err := s.provider.File(ctx, c.Caller, c.id(), request)
-	return c.answerFlight(ctx, createdOrOK(created), flight, err)
+	return c.answerFlight(ctx, guard, createdOrOK(created), flight, err)
 }
 
 func (s *Server) check(ctx context.Context, c *Call) error {
@@ -124,8 +130,9 @@ func (s *Server) check(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getFlight(ctx context.Context, c *Call) error {
+	guard := c.guardPass()
 	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
-	return c.answerFlight(ctx, http.StatusOK, flight, err)
+	return c.answerFlight(ctx, guard, http.StatusOK, flight, err)
 }
 
 func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
@@ -163,8 +170,9 @@ func (c *Call) changeState(ctx context.Context, do func(ctx context.Context, c p
 			return err
 		}
 	}
+	guard := c.guardPass()
 	flight, err := do(ctx, c.Caller, c.id(), c.ifMatch())
-	return c.answerFlight(ctx, http.StatusOK, flight, err)
+	return c.answerFlight(ctx, guard, http.StatusOK, flight, err)
 }
 
 func (s *Server) listFlights(ctx context.Context, c *Call) error {

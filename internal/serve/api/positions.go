@@ -53,7 +53,7 @@ func (s *Server) reportPosition(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	result, err := c.takeReport(ctx, c.id(), &in)
+	result, err := c.takeReport(provider.Unconfirmed(ctx, c.confirm), c.id(), &in)
 	if err != nil {
 		return err
 	}
@@ -118,8 +118,9 @@ func (s *Server) declare(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
+	guard := c.guardPass()
 	flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
-	return c.answerFlight(ctx, http.StatusOK, flight, err)
+	return c.answerFlight(ctx, guard, http.StatusOK, flight, err)
 }
 
 func (c *Call) readDeclaration() (_ index.State, hazard *geo.Plan, err error) {

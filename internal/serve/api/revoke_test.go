@@ -8,11 +8,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -55,6 +58,9 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 		"a mistake": func(ctx context.Context, h *holder) error {
 			return h.Do(ctx, client.Request{Method: http.MethodPut, Path: "/v1/flights/g", Body: []byte("{}")}, nil)
 		},
+		"a report": func(ctx context.Context, h *holder) error {
+			return errOf(h.ReportPosition(ctx, "f", client.Position{Point: pad(0).Circle.Center, AltitudeM: 220}))
+		},
 	}
 	maps.Copy(uses, throughIndex)
 	for name, use := range uses {
@@ -73,6 +79,32 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 				require.Equal(t, before, h.near.Index.Cursor())
 			})
 		}
+	}
+}
+
+func TestARevokedCredentialsReportHasNoEffectAtANodeThatLags(t *testing.T) {
+	for name, climbM := range map[string]float64{"with no write": 1, "with a write": 300} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, ctx := newHolder(t), t.Context()
+			aloft := pad(1)
+			aloft.Start = time.Now()
+			file(t, h.Client, "g", plan(aloft))
+			flight, err := h.Activate(ctx, "g")
+			require.NoError(t, err)
+			at := client.Position{Point: aloft.Circle.Center, AltitudeM: 220}
+			require.NoError(t, errOf(h.ReportPosition(ctx, "g", at)))
+			h.far.BookLog.Lag(true)
+			require.NoError(t, h.near.owner.RevokeCredential(ctx, h.credential))
+
+			at.AltitudeM += climbM
+			failure(t, 401, errOf(h.ReportPosition(ctx, "g", at)))
+			require.Len(t, h.near.Index.Get(index.ID(uuid.MustParse(flight.Reservation))).Places, 1)
+			last, err := h.pool.Node("alpha-2").Position(ctx, provider.Caller{Operator: "acme"}, "g")
+			require.NoError(t, err)
+			require.InDelta(t, 220, last.AltitudeM, 0.1)
+			require.Empty(t, h.near.Index.Hazards(index.ID(uuid.MustParse(flight.Reservation))))
+		})
 	}
 }
 
@@ -101,13 +133,12 @@ func TestARequestThatARevocationOvertakesGetsNoPass(t *testing.T) {
 				}
 				return providertest.Deliver
 			})
-			var flight *client.Flight
-			var err error
-			if route == "PUT /v1/flights/g" {
-				flight, err = h.File(t.Context(), "g", plan(pad(1)))
-			} else {
-				flight, err = h.Activate(t.Context(), "f")
+			if route == "PUT /v1/flights/g" { // The revocation has found its draft, and fenced it.
+				failure(t, 401, errOf(h.File(t.Context(), "g", plan(pad(1)))))
+				require.Equal(t, 1, h.near.HeldBy([]string{"acme"})[0].Flights)
+				return
 			}
+			flight, err := h.Activate(t.Context(), "f")
 			require.NoError(t, err, "it has taken effect")
 			require.Empty(t, flight.Pass+flight.EndSecret)
 		})
