@@ -115,5 +115,7 @@ func TestTheMatcherAgreesWithTestingEveryArea(t *testing.T) {
 			}
 		}
 		require.ElementsMatch(t, want, m.idsAt(m.match([]*record{{arriving: plan}})[0].put))
+		m.boxes = make([]geo.Box, fewPairs+1) // So many that it must search.
+		require.ElementsMatch(t, want, m.idsAt(m.match([]*record{{arriving: plan}})[0].put))
 	})
 }

@@ -15,16 +15,17 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// BenchmarkMatch matches the peak's changes against one provider's standing subscriptions. Run it with -cpu 1.
+// BenchmarkMatch matches the peak's changes against one reader's standing subscriptions. Run it with -cpu 1.
 func BenchmarkMatch(b *testing.B) {
 	providers := []client.PoolProvider{{ID: "metro", Region: []client.LngLat{{-97.69, 38.05}, {-96.31, 38.05}, {-96.31, 38.95}, {-97.69, 38.95}}}}
-	for _, scale := range []int{1, 10, 20} {
-		b.Run(fmt.Sprint("scale ", scale), func(b *testing.B) {
+	for _, count := range []int{8, 30, 200, 500, 1000, 2000, 20_000, 40_000} {
+		scale := max(1, count/2000)
+		b.Run(fmt.Sprint(count, " subscriptions"), func(b *testing.B) {
 			const seed = 8101
 			metro, err := traffic.NewMetro(providers, float64(scale), seed, time.Now())
 			require.NoError(b, err)
 			m := newMatcher()
-			for i := range 2000 * scale {
+			for i := range count {
 				v, _ := metro.Query(traffic.Rand(seed, "subscription", i))
 				v.Start, v.End, v.FloorM, v.CeilingM = geo.Always, geo.Forever, math.Inf(-1), math.Inf(1)
 				area, err := geo.NewArea(v)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// fewSites are quicker to try one by one than to search for.
-	fewSites = 8
+	// Up to fewPairs of a site and a volume are quicker to sort out by their boxes than to search for.
+	fewPairs = 1 << 12
 	// Up to maxFinders goroutines share a list of changes, if there are finderChanges for each.
 	maxFinders    = 4
 	finderChanges = 32
@@ -32,10 +32,10 @@ type site struct {
 	handle space.Handle
 }
 
-// overlaps reports whether the area overlaps a plan, which may be nil.
-func (s *site) overlaps(plan *geo.Plan) bool {
-	for i := 0; plan != nil && i < plan.Len(); i++ {
-		if s.rough.Overlaps(plan, i) {
+// overlaps reports whether the area, which lies in box, overlaps a plan.
+func (s *site) overlaps(box geo.Box, plan *geo.Plan) bool {
+	for i := range plan.Len() {
+		if box.Meets(plan.Box(i)) && s.rough.Overlaps(plan, i) {
 			return true
 		}
 	}
@@ -47,7 +47,9 @@ type matcher struct {
 	byID   map[string]*site
 	byArea map[string]*site // by the area's encoding
 	index  space.Index[struct{}]
-	sites  []*site // by handle
+	sites  []*site // by handle, and nil for one that is free
+	// boxes are those of the sites, side by side, so that going through them misses no cache.
+	boxes []geo.Box
 	// box holds every area that the matcher has had since it was last empty.
 	box geo.Box
 	// sieve holds every cell that an area touches. It is made afresh once over siftAgainAt have been added.
@@ -77,7 +79,8 @@ func (m *matcher) add(id string, area *geo.Plan) {
 		s = &site{rough: geo.NewRough(area), area: area}
 		s.ids, s.handle = s.first[:0], m.index.Insert(area, struct{}{})
 		m.sites = append(m.sites, make([]*site, max(0, int(s.handle)+1-len(m.sites)))...)
-		m.sites[s.handle] = s
+		m.boxes = append(m.boxes, make([]geo.Box, len(m.sites)-len(m.boxes))...)
+		m.sites[s.handle], m.boxes[s.handle] = s, area.Box(0)
 		if len(m.byArea) == 0 {
 			m.box = area.Box(0)
 		}
@@ -145,21 +148,9 @@ type finder struct {
 }
 
 func (f *finder) find(m *matcher, change *record, into *match) {
-	*into = match{change, into.put[:0], into.removed[:0]}
-	if len(m.byArea) <= fewSites {
-		for _, s := range m.byArea {
-			if s.overlaps(change.arriving) {
-				into.put = append(into.put, s)
-			} else if s.overlaps(change.leaving) {
-				into.removed = append(into.removed, s)
-			}
-		}
-		return
-	}
 	f.round++
 	f.found = append(f.found, make([]uint64, len(m.sites)-len(f.found))...)
-	into.put = f.overlapping(m, into.put, change.arriving)
-	into.removed = f.overlapping(m, into.removed, change.leaving)
+	*into = match{change, f.overlapping(m, into.put[:0], change.arriving), f.overlapping(m, into.removed[:0], change.leaving)}
 }
 
 // overlapping appends the sites that overlap plan and that f has not found in this round.
@@ -167,11 +158,28 @@ func (f *finder) overlapping(m *matcher, sites []*site, plan *geo.Plan) []*site 
 	if plan == nil {
 		return sites
 	}
+	if len(m.boxes)*plan.Len() <= fewPairs {
+		return f.scan(m, sites, plan)
+	}
 	m.index.Near(plan, func(i int, h space.Handle, _ int) {
 		if f.found[h] != f.round && m.sites[h].rough.Overlaps(plan, i) {
 			f.found[h], sites = f.round, append(sites, m.sites[h])
 		}
 	})
+	return sites
+}
+
+// scan is overlapping with no search.
+func (f *finder) scan(m *matcher, sites []*site, plan *geo.Plan) []*site {
+	around := plan.BoxAround(0, plan.Len())
+	for h, box := range m.boxes {
+		if !box.Meets(around) {
+			continue
+		}
+		if s := m.sites[h]; s != nil && f.found[h] != f.round && s.overlaps(box, plan) {
+			f.found[h], sites = f.round, append(sites, s)
+		}
+	}
 	return sites
 }
 
