@@ -9,6 +9,7 @@ package logs
 import (
 	"context"
 	"encoding/json"
+	"sync"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
@@ -48,21 +49,33 @@ func (p *Pair) PoolReady() error { return fail.Explain(p.proposer.Ready()) }
 
 // Fresh returns once the local index shows all that was acknowledged before.
 func (p *Pair) Fresh(ctx context.Context) error {
-	if undos, ok := ctx.Value(freshKey{}).(int); ok && undos == p.log.Undos() {
-		return fail.Explain(admission.Of(ctx).Work())
+	barrier := p.log.Barrier
+	if shared, ok := ctx.Value(sharedKey{}).(*sharedBarrier); ok && shared.undos == p.log.Undos() {
+		barrier = shared.wait
 	}
-	if err := admission.Await(ctx, admission.Pool, p.log.Barrier); err != nil {
+	if err := admission.Await(ctx, admission.Pool, barrier); err != nil {
 		return fail.Unavailable(fail.ThePool, err)
 	}
 	return fail.Explain(admission.Of(ctx).Work())
 }
 
-type freshKey struct{}
+type sharedKey struct{}
 
-// FreshOnce is Fresh for all the calls that one request carries. In the context that it returns, Fresh
-// promises only what was acknowledged before FreshOnce, and so takes no barrier unless entries have been undone since.
-func (p *Pair) FreshOnce(ctx context.Context) (context.Context, error) {
-	return context.WithValue(ctx, freshKey{}, p.log.Undos()), p.Fresh(ctx)
+// sharedBarrier is taken by the first call that needs it. It says nothing once entries have been undone.
+type sharedBarrier struct {
+	undos int
+	once  func() error
+}
+
+func (b *sharedBarrier) wait(ctx context.Context) error {
+	admission.Of(ctx).Rest()
+	return b.once()
+}
+
+// FreshOnce returns the context for all the calls that one request carries, which share one barrier.
+// In it, Fresh promises only what was acknowledged before FreshOnce.
+func (p *Pair) FreshOnce(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharedKey{}, &sharedBarrier{p.log.Undos(), sync.OnceValue(func() error { return p.log.Barrier(ctx) })})
 }
 
 // FreshBook is Fresh for the book.

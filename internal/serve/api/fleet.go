@@ -54,10 +54,10 @@ func (s *Server) reportPositions(ctx context.Context, c *Call) error {
 	case attempts.AsksForBasis(ctx):
 		return attempts.ErrNeedsBasis
 	}
-	fresh, err := s.provider.FreshOnce(ctx)
-	if err != nil {
+	if err := s.provider.PoolReady(); err != nil {
 		return err
 	}
+	fresh := s.provider.FreshOnce(ctx)
 	c.ticket.Rest()
 	results := make([]client.ReportResult, len(in.Reports))
 	var all sync.WaitGroup
