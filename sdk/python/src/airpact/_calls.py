@@ -1,0 +1,186 @@
+"""Sends one call to one node after another, so that it never applies twice and no try of it lands late."""
+
+import asyncio
+import json
+import math
+import random
+import secrets
+import ssl
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import httpx
+
+from ._errors import ApiError, OutcomeUnknown, Refused, Unreachable
+from ._nodes import ATTEMPT_S, Node, Nodes, now
+from .types import Obstacles, Problem
+
+NEEDS_BASIS = 425
+# These settle earlier tries too. Any other refusal only turns one try away at the door.
+VERDICTS = (404, 409, 410, 412, 428)
+# This is well within the ten seconds for which the pool honours a basis.
+BASIS_LIFE_S = 5.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.025, 2.0
+
+
+def worth_repeating(status: int) -> bool:
+    return status == 429 or status >= 500
+
+
+@dataclass
+class Call:
+    method: str
+    path: str
+    body: Any = None
+    params: dict[str, str] = field(default_factory=dict)
+    headers: dict[str, str] = field(default_factory=dict)
+    streams: bool = False
+
+    @property
+    def writes(self) -> bool:
+        return self.method != "GET" and self.path not in ("/v1/query", "/v1/check", "/v1/route", "/v1/history")
+
+
+class _Tries:
+    """What the tries of one call share."""
+
+    def __init__(self, call: Call) -> None:
+        self.call = call
+        self.content = None if call.body is None else json.dumps(call.body, separators=(",", ":"), allow_nan=False)
+        self.headers = call.headers | ({} if call.body is None else {"Content-Type": "application/json"})
+        if call.writes:
+            self.headers["Airpact-Call"] = secrets.token_hex(16)
+        self.unknown = False
+
+    def note_unanswered(self) -> None:
+        self.unknown = self.call.writes
+        if (basis := self.headers.get("Airpact-Basis", "0")) != "0":  # A try that only asks for a basis cannot land.
+            self.headers.setdefault("Airpact-Repeats", basis)
+
+
+class _Basis:
+    """The newest place in the pool's log that an answer has named."""
+
+    def __init__(self) -> None:
+        self._value, self._heard = 0, -math.inf
+
+    def get(self) -> int:
+        return self._value if now() - self._heard < BASIS_LIFE_S else 0
+
+    def learn(self, answer: httpx.Response) -> bool:
+        if not (given := answer.headers.get("Airpact-Basis", "")).isdecimal():
+            return False
+        # After a fork, the basis that will do may be lower than the one that was refused.
+        refused = answer.status_code == NEEDS_BASIS and answer.request.headers.get("Airpact-Basis") == str(self._value)
+        if refused or int(given) > self.get():
+            self._value, self._heard = int(given), now()
+        return True
+
+
+class _NotANode(Exception):
+    """Something else has answered, such as a proxy. That says nothing of what a node did."""
+
+    def __init__(self, answer: httpx.Response) -> None:
+        super().__init__(f"something other than a node answered {answer.status_code}")
+        self.status = answer.status_code
+
+
+def _error_of(answer: httpx.Response) -> ApiError | _NotANode:
+    request_id = answer.headers.get("X-Request-Id")
+    try:
+        body = answer.json()
+        problem = Problem.model_validate(body["error"])
+        if answer.status_code == 409:
+            return Refused(problem, request_id, Obstacles.model_validate(body))
+    except (ValueError, KeyError, TypeError):
+        return _NotANode(answer)
+    return ApiError(answer.status_code, problem, request_id)
+
+
+def _may_have_landed(error: Exception) -> bool:
+    if isinstance(error, ApiError):
+        return error.status >= 500 and error.status != 503
+    if isinstance(error, _NotANode):
+        return error.status >= 500
+    return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError)
+
+
+def _is_hopeless(error: BaseException | None) -> bool:
+    """Says whether a try failed before it was sent, in a way that waiting will not mend."""
+    if isinstance(error, ssl.SSLCertVerificationError | httpx.LocalProtocolError):
+        return True
+    return error is not None and _is_hopeless(error.__cause__ or error.__context__)
+
+
+class Caller:
+    def __init__(
+        self, urls: Sequence[str], token: Callable[[], str], retry_for_s: float, http: httpx.AsyncClient
+    ) -> None:
+        self.nodes = Nodes(urls, http)
+        self._token, self._retry_for_s, self._http = token, retry_for_s, http
+        self._basis = _Basis()
+
+    async def send(self, call: Call) -> tuple[httpx.Response, Node]:
+        """Returns a successful answer, and the node that gave it."""
+        tries = _Tries(call)
+        outcome = await self._persist(tries)
+        if not isinstance(outcome, Exception):
+            return outcome
+        if isinstance(outcome, ApiError) and (outcome.status in VERDICTS or not tries.unknown):
+            raise outcome
+        reason = f"{call.method} {call.path}: {outcome!r}"
+        raise (OutcomeUnknown(reason) if tries.unknown else Unreachable(reason)) from outcome
+
+    async def _persist(self, tries: _Tries) -> tuple[httpx.Response, Node] | Exception:
+        until, pause = now() + self._retry_for_s, FIRST_PAUSE_S
+        error: Exception
+        while True:
+            for node in self.nodes.in_order(tries.call.streams):
+                try:
+                    answer = await self._attempt(tries, node)
+                except (httpx.RequestError, OSError) as broken:  # A TimeoutError is an OSError.
+                    error = broken
+                else:
+                    if answer.is_success:
+                        return answer, node
+                    error = _error_of(answer)
+                    if not worth_repeating(answer.status_code):
+                        return error
+                    if (asked := answer.headers.get("Retry-After", "")).isdecimal():
+                        pause = max(pause, int(asked))
+                if _may_have_landed(error):
+                    tries.note_unanswered()
+                node.shun()
+                if now() >= until:
+                    return error
+            if _is_hopeless(error):
+                return error
+            # The random part keeps refused clients from returning in step.
+            await asyncio.sleep(min(pause * random.uniform(1, 1.25), until - now()))
+            pause = min(2 * pause, LONGEST_PAUSE_S)
+
+    async def _attempt(self, tries: _Tries, node: Node) -> httpx.Response:
+        """Asks one node, and again for as long as it needs a newer basis."""
+        call = tries.call
+        node.calls += 1
+        try:
+            async with self.nodes.patience(node, ATTEMPT_S):
+                while True:
+                    tries.headers["Authorization"] = f"Bearer {self._token().strip()}".strip()
+                    if call.writes:
+                        tries.headers["Airpact-Basis"] = str(self._basis.get())
+                    url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
+                    request = self._http.build_request(call.method, url, headers=tries.headers, content=tries.content)
+                    answer = await self._http.send(request, stream=call.streams)
+                    if not answer.is_success:
+                        await answer.aread()
+                    node.note(answer)
+                    if not self._basis.learn(answer) or answer.status_code != NEEDS_BASIS:
+                        return answer
+        finally:
+            node.calls -= 1
+
+    async def close(self) -> None:
+        await self.nodes.close()
+        await self._http.aclose()

@@ -1,0 +1,248 @@
+"""The calls that an operator makes."""
+
+import asyncio
+import secrets
+import ssl
+from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import aclosing, suppress
+from dataclasses import replace
+from typing import Any, Self, TypedDict, Unpack
+from urllib.parse import quote
+
+import httpx
+
+from . import _streams
+from ._calls import NEEDS_BASIS, Call, Caller, worth_repeating
+from ._errors import AirpactError, ApiError, Refused
+from ._model import BaseModel
+from ._nodes import now
+from .types import (
+    Area,
+    Change,
+    Conformance,
+    Declaration,
+    Flight,
+    FlightNews,
+    Obstacles,
+    Plan,
+    Position,
+    QueryResult,
+    Report,
+    ReportResult,
+)
+
+MAX_REPORTS = 1000
+# How often a report is sent while only it is turned away. Its drone will soon have a newer one.
+REPORT_ROUNDS = 4
+# The subscription of a watch that was never closed lapses after WATCH_LIFE_S.
+WATCH_LIFE_S, WATCH_RENEWAL_S = 3600, 1200
+
+
+class Options(TypedDict, total=False):
+    retry_for_s: float
+    """How long a call goes on starting new tries. The default is 30."""
+    certified: bool
+    """Has a filing, a change or an activation succeed only once no one provider can undo it."""
+    tls: ssl.SSLContext
+    """Replaces the default, as for a private certificate authority."""
+    transport: httpx.AsyncBaseTransport
+    """Replaces the client's own connections."""
+
+
+def _wire(model: BaseModel) -> Any:
+    return model.model_dump(mode="json", exclude_none=True)
+
+
+def _flight_path(name: str, action: str = "") -> str:
+    if name in ("", ".", ".."):  # The address would be that of another call.
+        raise ValueError(f"{name!r} is not a flight's id")
+    return "/v1/flights/" + quote(name, safe="") + action
+
+
+def _if_match(token: str | None) -> dict[str, str]:
+    return {} if token is None else {"If-Match": f'"{token}"'}
+
+
+def _page(call: Call, page: str) -> Call:
+    return replace(call, params=call.params | {"page": page})
+
+
+class AsyncClient:
+    """Calls the nodes of one provider, from any number of tasks of one asyncio loop.
+
+    `urls` is a list of them, or one text with commas. `token` is the credential, or a quick function that gives it.
+    """
+
+    def __init__(self, urls: str | Sequence[str], token: str | Callable[[], str], **options: Unpack[Options]) -> None:
+        if unknown := options.keys() - Options.__optional_keys__:
+            raise TypeError(f"unknown options: {', '.join(sorted(unknown))}")
+        http = httpx.AsyncClient(
+            verify=options.get("tls", True),
+            transport=options.get("transport"),
+            timeout=None,
+            limits=httpx.Limits(max_keepalive_connections=100),  # With no other limit, a probe never waits its turn.
+        )
+        self._caller = Caller(
+            urls.split(",") if isinstance(urls, str) else urls,
+            (lambda: token) if isinstance(token, str) else token,
+            options.get("retry_for_s", 30),
+            http,
+        )
+        self._demand = {"assurance": "certified"} if options.get("certified") else {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the client's connections."""
+        await self._caller.close()
+
+    async def file(self, flight: str, plan: Plan) -> Flight:
+        """Files a flight under an id of your choice. Raises Refused if something is in its way."""
+        return await self._flight(Call("PUT", _flight_path(flight), _wire(plan), self._demand))
+
+    async def change(self, flight: str, token: str, plan: Plan) -> Flight:
+        """Replaces the plan of the flight whose current token is `token`. A refusal leaves the old plan in force."""
+        return await self._flight(Call("PUT", _flight_path(flight), _wire(plan), self._demand, _if_match(token)))
+
+    async def activate(self, flight: str, token: str | None = None) -> Flight:
+        """Says that the flight is about to take off. One that is flagged `undone` needs its `token`."""
+        return await self._flight(Call("POST", _flight_path(flight, "/activate"), None, self._demand, _if_match(token)))
+
+    async def declare(self, flight: str, declaration: Declaration) -> Flight:
+        """Says that a flight in the air has left its plan, or is back inside it."""
+        return await self._flight(Call("POST", _flight_path(flight, "/declare"), _wire(declaration)))
+
+    async def end(self, flight: str) -> Flight:
+        """Ends a flight whose drone has landed, and frees the rest of its sky."""
+        return await self._flight(Call("POST", _flight_path(flight, "/end")))
+
+    async def cancel(self, flight: str) -> Flight:
+        """Cancels a flight. A drone that has reported from the air keeps a hazard until the flight is ended."""
+        return await self._flight(Call("DELETE", _flight_path(flight)))
+
+    async def flight(self, flight: str) -> Flight:
+        """Reads a flight, with its details and flags."""
+        return await self._flight(Call("GET", _flight_path(flight)))
+
+    async def flights(self, live: bool = False) -> AsyncGenerator[Flight, None]:
+        """Yields your flights. After the last, it raises AirpactError if the provider cannot tell whose some are."""
+        async for page in self._pages(Call("GET", "/v1/flights", params={"live": "true"} if live else {})):
+            for flight in page["flights"]:
+                yield Flight.model_validate(flight)
+            if unnamed := page.get("unnamed"):
+                raise AirpactError(f"the provider has lost the names of {len(unnamed)} flights, which may be yours")
+
+    async def check(self, plan: Plan, flight: str | None = None) -> Obstacles:
+        """Says what would block a plan, or that change of `flight`, and reserves nothing."""
+        call = Call("POST", "/v1/check", _wire(plan), {} if flight is None else {"flight": flight})
+        obstacles = Obstacles.model_validate(await self._json(call))
+        await self._add_later_pages(call, obstacles)
+        return obstacles
+
+    async def report(self, flight: str, position: Position) -> Conformance:
+        """Reports where one drone is."""
+        call = Call("POST", _flight_path(flight, "/positions"), _wire(position))
+        return Conformance.model_validate(await self._json(call))
+
+    async def report_all(self, reports: Sequence[Report]) -> list[ReportResult]:
+        """Reports any number of drones, and returns a result for each, in their order.
+
+        A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
+        """
+        results: dict[int, ReportResult] = {}
+
+        async def send(numbers: Sequence[int]) -> list[int]:
+            call = Call("POST", "/v1/positions", {"reports": [_wire(reports[i]) for i in numbers]})
+            answer, node = await self._caller.send(call)
+            results.update(zip(numbers, map(ReportResult.model_validate, answer.json()["results"]), strict=True))
+            if failed := [i for i in numbers if worth_repeating(results[i].status)]:
+                node.shun()
+            return failed + [i for i in numbers if results[i].status == NEEDS_BASIS]
+
+        async def settle(numbers: Sequence[int]) -> None:
+            again = await send(numbers)
+            with suppress(AirpactError):  # Each keeps its last result.
+                for _ in range(1, REPORT_ROUNDS):
+                    again = again and await send(again)
+
+        every = range(len(reports))
+        await asyncio.gather(*(settle(every[first : first + MAX_REPORTS]) for first in every[::MAX_REPORTS]))
+        return [results[i] for i in every]
+
+    async def query(self, area: Area) -> QueryResult:
+        """Returns all that overlaps an area, each with only its volumes there."""
+        call = Call("POST", "/v1/query", {"area": _wire(area)})
+        pages = [QueryResult.model_validate(page) async for page in self._pages(call)]
+        return QueryResult(cursor=pages[0].cursor, reservations=[r for page in pages for r in page.reservations])
+
+    async def watch(self, area: Area) -> AsyncGenerator[QueryResult | Change, None]:
+        """Yields all that is in an area, and then each change to it. Any later QueryResult replaces all before it."""
+        path = "/v1/subscriptions/watch-" + secrets.token_hex(12)
+        subscribe = Call("PUT", path, {"area": _wire(area), "lifetime_s": WATCH_LIFE_S})
+        try:
+            while True:
+                await self._json(subscribe)
+                renewal = now() + WATCH_RENEWAL_S
+                yield (whole := await self.query(area))
+                stream = _streams.events(self._caller, {"subscription": path.rpartition("/")[2]}, whole.cursor)
+                try:
+                    async for event in stream:
+                        if event.event == "change":
+                            yield Change.model_validate_json(event.data)
+                        elif event.event in ("resync", "unsubscribed"):
+                            break
+                        if now() > renewal:
+                            await self._json(subscribe)
+                            renewal = now() + WATCH_RENEWAL_S
+                except ApiError as error:
+                    if error.status != 404:  # That says that the subscription has gone.
+                        raise
+                finally:
+                    await stream.aclose()
+        finally:
+            with suppress(AirpactError, TimeoutError, RuntimeError):  # The last is that of a closed client.
+                await asyncio.wait_for(self._json(Call("DELETE", path)), 2)
+
+    async def watch_flights(self) -> AsyncGenerator[FlightNews, None]:
+        """Yields each of your flights as it is flagged, off nominal or in a rival's custody, or no longer is."""
+        async with aclosing(_streams.news(self._caller, self.flight)) as stream:
+            async for news in stream:
+                yield news
+
+    async def request(self, method: str, path: str, body: Any = None, token: str | None = None) -> Any:
+        """Makes any other call of the API as safely, with plain JSON values. `token` goes in If-Match."""
+        if not path.startswith("/"):
+            raise ValueError(f"{path!r} is not a path, such as /v1/terms")
+        return await self._json(Call(method.upper(), path, body, headers=_if_match(token)))
+
+    async def _flight(self, call: Call) -> Flight:
+        return Flight.model_validate(await self._json(call))
+
+    async def _json(self, call: Call) -> Any:
+        try:
+            answer, _ = await self._caller.send(call)
+        except Refused as refusal:
+            await self._add_later_pages(call, refusal.obstacles)
+            raise
+        return answer.json()
+
+    async def _pages(self, call: Call) -> AsyncGenerator[Any, None]:
+        yield (page := await self._json(call))
+        while page.get("next"):
+            yield (page := await self._json(_page(call, page["next"])))
+
+    async def _add_later_pages(self, call: Call, obstacles: Obstacles) -> None:
+        while obstacles.next:  # A request that carries a page never commits.
+            try:
+                answer, _ = await self._caller.send(_page(call, obstacles.next))
+                more = Obstacles.model_validate(answer.json())
+            except Refused as refusal:
+                more = refusal.obstacles
+            obstacles.conflicts += more.conflicts
+            obstacles.missed += more.missed
+            obstacles.meetings = (obstacles.meetings or []) + (more.meetings or [])
+            obstacles.next = more.next

@@ -1,0 +1,138 @@
+"""Chooses among a provider's nodes, and leaves a frozen one within a second.
+
+A node may rightly take 5 s to answer, so no timeout can be that short. But a node that is only busy still answers
+/healthz at once. So a node that has been quiet is asked that, and is left if it stays silent while another answers.
+"""
+
+import asyncio
+import math
+import random
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from ipaddress import ip_address
+
+import httpx
+
+ATTEMPT_S = 6.0
+# A node is probed once it has been quiet for QUIET_S. The others are probed OTHERS_AFTER_S later,
+# and it is frozen after FROZEN_AFTER_S, or thrice the time that another took.
+QUIET_S, OTHERS_AFTER_S, FROZEN_AFTER_S = 0.25, 0.15, 0.5
+SHUN_FAILED_S, SHUN_FROZEN_S = 1.0, 10.0
+# The seat is a trip nearer to the other providers, so its first SEAT_CALLS count as none while it is under SEAT_LOAD.
+SEAT_CALLS, SEAT_LOAD = 64, 70
+
+
+def now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+def _is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        return ip_address(host).is_loopback
+    return host == "localhost"
+
+
+class Node:
+    def __init__(self, url: str) -> None:
+        parsed = httpx.URL(url)
+        if parsed.scheme not in ("http", "https") or not parsed.host:
+            raise ValueError(f"{url!r} is not a node's URL, such as https://node.example:7400")
+        if parsed.scheme == "http" and not _is_loopback(parsed.host):
+            raise ValueError(f"{url} would send credentials in the clear: use https beyond loopback")
+        self.url = url.rstrip("/")
+        self.calls = 0
+        self.preferred = False
+        self.heard = self.shunned_until = -math.inf
+        self.examination: asyncio.Task[bool] | None = None
+
+    def note(self, answer: httpx.Response) -> None:
+        load = answer.headers.get("Airpact-Load", "")
+        self.preferred = "Airpact-Seat" in answer.headers and not (load.isdecimal() and int(load) >= SEAT_LOAD)
+        self.heard = now()
+
+    def shun(self, seconds: float = SHUN_FAILED_S) -> None:
+        self.preferred = False
+        self.shunned_until = max(self.shunned_until, now() + seconds)
+
+
+class Nodes:
+    def __init__(self, urls: Sequence[str], http: httpx.AsyncClient) -> None:
+        self.all = [Node(url.strip()) for url in urls]
+        if not self.all:
+            raise ValueError("give the URL of at least one node")
+        self._http = http
+
+    def in_order(self, for_stream: bool) -> list[Node]:
+        """Returns the nodes, the best first. Streams keep away from the seat, which every clearance needs."""
+        seat = SEAT_CALLS if for_stream else -SEAT_CALLS
+        present = now()
+        return sorted(
+            self.all, key=lambda n: (max(n.shunned_until, present), n.calls + seat * n.preferred, random.random())
+        )
+
+    @asynccontextmanager
+    async def patience(self, node: Node, seconds: float) -> AsyncIterator[None]:
+        """Raises TimeoutError after so long, or once the node is frozen."""
+
+        async def watch() -> None:
+            await asyncio.sleep(QUIET_S)
+            await self._until_frozen(node)
+            if not limit.expired():
+                limit.reschedule(now())
+
+        async with asyncio.timeout(seconds) as limit:
+            watching = asyncio.create_task(watch()) if len(self.all) > 1 else None
+            try:
+                yield
+            finally:
+                if watching:
+                    watching.cancel()
+
+    async def _until_frozen(self, node: Node) -> None:
+        while True:
+            if (due := node.heard + QUIET_S - now()) > 0:
+                await asyncio.sleep(due)
+                continue
+            if node.examination is None or node.examination.done():  # All calls share one.
+                node.examination = asyncio.create_task(self._is_frozen(node))
+            if await asyncio.shield(node.examination):
+                return
+            await asyncio.sleep(QUIET_S)
+
+    async def _is_frozen(self, node: Node) -> bool:
+        async def outlive(other: Node) -> None:
+            await asyncio.sleep(OTHERS_AFTER_S)
+            asked = now()
+            if not await self._probe(other):
+                await asyncio.Event().wait()
+            took = now() - asked
+            await asyncio.sleep(max(FROZEN_AFTER_S - OTHERS_AFTER_S - took, 2 * took))
+
+        # A refusal counts as life, since a node that is stopping still finishes its work.
+        own = asyncio.create_task(self._probe(node))
+        tasks = [own, *(asyncio.create_task(outlive(other)) for other in self.all if other is not node)]
+        try:
+            done, _ = await asyncio.wait(tasks, timeout=ATTEMPT_S, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            await end_all(tasks)
+        if not done or own in done:
+            return False
+        node.shun(SHUN_FROZEN_S)
+        return True
+
+    async def _probe(self, node: Node) -> bool:
+        try:
+            await self._http.get(node.url + "/healthz")
+        except httpx.RequestError:
+            return False
+        node.heard = now()
+        return True
+
+    async def close(self) -> None:
+        await end_all([node.examination for node in self.all if node.examination])
+
+
+async def end_all(tasks: Sequence[asyncio.Task[object]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)

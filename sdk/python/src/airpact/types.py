@@ -1,0 +1,427 @@
+# Generated from openapi.yaml by sdk/typescript/generate.js. DO NOT EDIT.
+
+import datetime
+from ._model import BaseModel
+from typing import Any
+
+
+class Circle(BaseModel):
+    center: list[float]
+    radius_m: float
+
+
+class Area(BaseModel):
+    """A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above`
+    says otherwise. Both ranges are half-open,
+    and a bound that is left out is no bound.
+    """
+    above: str | None = None
+    ceiling_m: float | None = None
+    circle: Circle | None = None
+    end: datetime.datetime | None = None
+    floor_m: float | None = None
+    geoid_m: float | None = None
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    polygon: list[list[float]] | None = None
+    start: datetime.datetime | None = None
+    takeoff_elevation_m: float | None = None
+
+
+class Volume(BaseModel):
+    """A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above`
+    says otherwise. Both ranges are half-open,
+    and a bound that is left out is no bound.
+    """
+    ceiling_m: float
+    end: datetime.datetime
+    floor_m: float
+    start: datetime.datetime
+    above: str | None = None
+    circle: Circle | None = None
+    geoid_m: float | None = None
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    polygon: list[list[float]] | None = None
+    takeoff_elevation_m: float | None = None
+
+
+class Reservation(BaseModel):
+    custodian: str
+    id: str
+    kind: str
+    """One of: reservation, restriction, hazard."""
+
+    priority: int
+    provider: str
+    state: str
+    token: str
+    volumes: list[Volume]
+    admits: list[str] | None = None
+    assurance: str | None = None
+    authority: str | None = None
+    """The authority of the charter that published a restriction."""
+
+    permanent: bool | None = None
+    """A restriction lasts until it is lifted. Its last volumes end at 9999-01-01T00:00:00Z."""
+
+    reason: str | None = None
+    """A restriction's."""
+
+    reservation: str | None = None
+    """On a hazard, the flight that it is about."""
+
+    undone: bool | None = None
+    """In the list and stream of custody: the pool has undone the custodian's last declaration,
+    so make it again.
+    """
+    zone: str | None = None
+    """The geozone that a restriction was imported from."""
+
+
+class Change(BaseModel):
+    change: str
+    """One of: put, removed."""
+
+    reservation: Reservation
+    subscriptions: list[str]
+
+
+class Declaration(BaseModel):
+    state: str
+    """One of: nonconforming, contingent, activated."""
+
+    volumes: list[Volume] | None = None
+
+
+class Arrival(BaseModel):
+    earliest: datetime.datetime
+    latest: datetime.datetime
+    name: str
+    """Its place in the route, such as "waypoint 2" or "line 5"."""
+
+    point: list[float]
+    expected: datetime.datetime | None = None
+
+
+class Flag(BaseModel):
+    reason: str
+    """One of: outranked, restriction, hazard, undone."""
+
+    reservation: str
+
+
+class Leg(BaseModel):
+    end: datetime.datetime
+    region: str
+    start: datetime.datetime
+
+
+class Flight(BaseModel):
+    alternative: int
+    """The plan that was granted: 0 for the main one, 1 for the next, and so on."""
+
+    assurance: str
+    custodian: str
+    delay_s: float
+    """How much later than asked the volumes are."""
+
+    flags: list[Flag]
+    id: str
+    legs: list[Leg]
+    outranks: list[str]
+    priority: int
+    reservation: str
+    state: str
+    token: str
+    volumes: list[Volume]
+    arrivals: list[Arrival] | None = None
+    details: dict[str, Any] | None = None
+    details_missing: bool | None = None
+    """This plan's request was never acknowledged. Repeating it saves the details."""
+
+    end_secret: str | None = None
+    """Ends the flight at any provider. Reveal it only for that."""
+
+    handoff_overdue: str | None = None
+    """The provider that should have taken custody and has not."""
+
+    flight_pass: str | None = None
+    """A bearer token that names only the reservation."""
+
+    unrecorded: bool | None = None
+    """It closed between a backup and the loss of the provider's book. Its plan and details are
+    as of that backup, and unless its timeline shows how it closed, its state is a guess.
+    """
+
+
+class FlightNews(BaseModel):
+    custodian: str
+    flags: list[Flag]
+    id: str
+    reservation: str
+    state: str
+    token: str
+    handoff_overdue: str | None = None
+    provider: str | None = None
+    """The flight's own."""
+
+
+class Problem(BaseModel):
+    code: str
+    message: str
+    field: str | None = None
+
+
+class Meeting(BaseModel):
+    end: datetime.datetime
+    reservation: str
+    start: datetime.datetime
+    volume: int
+
+
+class Obstacles(BaseModel):
+    conflicts: list[Reservation]
+    missed: list[Reservation]
+    alternative: int | None = None
+    """The plan that a dry run would be granted."""
+
+    clear_higher_m: float | None = None
+    """How much higher the main route could cruise to be clear with no delay, if that was found.
+    Plain volumes get none.
+    """
+    clear_lower_m: float | None = None
+    """The same, lower. The ground is not looked at."""
+
+    closed_regions: list[str] | None = None
+    """Regions whose terms refuse the plan."""
+
+    earliest_delay_s: float | None = None
+    """The least delay that would clear the plan, if one was found."""
+
+    error: Problem | None = None
+    meetings: list[Meeting] | None = None
+    """Which volume of the plan meets which of this page's conflicts, and when."""
+
+    next: str | None = None
+    reservation: str | None = None
+    """The id that the plan has or would have, by which a restriction can admit it. A dry run
+    has it with `flight`.
+    """
+
+
+class Stop(BaseModel):
+    hover_s: float
+    """How long the whole stop lasts."""
+
+    waypoint: int
+    """Its position in the line, from 0."""
+
+    lower_to_m: float | None = None
+    """The lowest that the parcel or the aircraft goes meanwhile."""
+
+
+class Route(BaseModel):
+    """Waypoints or a file. Whatever the route needs and lacks is named in a 400, and never
+    guessed.
+    """
+    above: str | None = None
+    aircraft: str | None = None
+    """By default the file's, or else any. A timetable is a line that is flown with no halt at a
+    corner. One of: copter, aeroplane, vtol, timetable.
+    """
+    altitude_m: float | None = None
+    """For waypoints that have none."""
+
+    autopilot: str | None = None
+    """By default the file's, or else either. One of: ardupilot, px4."""
+
+    climb_m_s: float | None = None
+    cruise_heights_m: list[list[float]] | None = None
+    """Choices of height for waypoints that have none, the most wanted first. A choice is one
+    height, and optionally another for after each stop.
+    """
+    depart: datetime.datetime | None = None
+    descent_m_s: float | None = None
+    """The default is the climb."""
+
+    duration_s: float | None = None
+    """The longest that a flight lasts which loops, hovers or circles with no end."""
+
+    file: str | None = None
+    """The text of a .plan, .waypoints, KML, GPX, GeoJSON, DJI WPML or Litchi CSV file."""
+
+    file_base64: str | None = None
+    """Any such file as it was saved, or a KMZ."""
+
+    finish: str | None = None
+    """What follows a mission that ends in the air. One of: hover, return, land, first_waypoint,
+    reverse.
+    """
+    geoid_m: float | None = None
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    home: list[float] | None = None
+    home_altitude_m: float | None = None
+    """The height of the take-off above the ellipsoid."""
+
+    hover_speed_m_s: float | None = None
+    """A VTOL's speed along the legs that it flies as a copter."""
+
+    landing_elevation_m: list[float] | None = None
+    """The lowest and highest ground at a mission's landings, above sea level."""
+
+    lands: bool | None = None
+    """Adds to a line a descent to the ground beneath its last point."""
+
+    line: str | None = None
+    """Which of a file's lines to fly: its name, or its number from 1."""
+
+    loiter_radius_m: float | None = None
+    margin_m: float | None = None
+    pad_margin_m: float | None = None
+    """Replaces margin_m while the aircraft rises from a pad, or comes down on one."""
+
+    return_altitude_m: float | None = None
+    """The height above home of a return to launch."""
+
+    slice_s: float | None = None
+    """About how many seconds of flight one volume covers. By default volumes are short near
+    pads and in climbs.
+    """
+    speed_m_s: float | None = None
+    """Over the ground, until the file commands another."""
+
+    speed_tolerance: float | None = None
+    """The share by which any speed may be higher or lower."""
+
+    stops: list[Stop] | None = None
+    """The waypoints of a line at which the aircraft hovers."""
+
+    takeoff_elevation_m: float | None = None
+    takes_off: bool | None = None
+    """Adds to a line a climb from the ground beneath its first point."""
+
+    time_margin_s: float | None = None
+    vertical_margin_m: float | None = None
+    waypoints: list[list[float]] | None = None
+    """[lng, lat] or [lng, lat, altitude]."""
+
+
+class Alternative(BaseModel):
+    route: Route | None = None
+    volumes: list[Volume] | None = None
+
+
+class Plan(BaseModel):
+    alternatives: list[Alternative] | None = None
+    """More plans, the most wanted first. Of all the plans, the one that clears with the least
+    delay is
+    granted, and the earlier on a tie. Each further cruising height of a route counts as one.
+    """
+    delay_up_to_s: float | None = None
+    """Grant the earliest clear departure within this many seconds."""
+
+    details: dict[str, Any] | None = None
+    """Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it
+    out keeps the flight's, and `{}` erases them.
+    """
+    page: str | None = None
+    """The same as the parameter."""
+
+    priority: int | None = None
+    route: Route | None = None
+    volumes: list[Volume] | None = None
+
+
+class Position(BaseModel):
+    """Where a drone was, and when."""
+
+    altitude_m: float
+    point: list[float]
+    time: datetime.datetime
+    above: str | None = None
+    accuracy_m: float | None = None
+    """How far the drone may be from `point`."""
+
+    geoid_m: float | None = None
+    give_back: bool | None = None
+    """In a report to the flight's home, frees the volumes that are behind the drone."""
+
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    speed_m_s: float | None = None
+    """Speed over the ground."""
+
+    status: str | None = None
+    """Say `ground` only if the autopilot does. The default is `airborne`. One of: airborne,
+    ground.
+    """
+    takeoff_elevation_m: float | None = None
+    time_margin_s: float | None = None
+    """With give_back, the volumes ahead allow the drone to be only this early or late from here
+    on.
+    """
+    track_deg: float | None = None
+    """Clockwise from true north."""
+
+
+class QueryResult(BaseModel):
+    cursor: str
+    """Send it as `Last-Event-ID` to follow on from this answer."""
+
+    reservations: list[Reservation]
+    next: str | None = None
+
+
+class Report(BaseModel):
+    """A position of one of the caller's flights."""
+
+    altitude_m: float
+    flight: str
+    point: list[float]
+    time: datetime.datetime
+    above: str | None = None
+    accuracy_m: float | None = None
+    """How far the drone may be from `point`."""
+
+    geoid_m: float | None = None
+    give_back: bool | None = None
+    """In a report to the flight's home, frees the volumes that are behind the drone."""
+
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    speed_m_s: float | None = None
+    """Speed over the ground."""
+
+    status: str | None = None
+    """Say `ground` only if the autopilot does. The default is `airborne`. One of: airborne,
+    ground.
+    """
+    takeoff_elevation_m: float | None = None
+    time_margin_s: float | None = None
+    """With give_back, the volumes ahead allow the drone to be only this early or late from here
+    on.
+    """
+    track_deg: float | None = None
+    """Clockwise from true north."""
+
+
+class Conformance(BaseModel):
+    conforming: bool
+    custodian: str
+    state: str
+    doubt: str | None = None
+    """Why the report has left the drone's earlier place blocked."""
+
+    token: str | None = None
+    """The flight's, after a report with give_back, which may change it."""
+
+
+class ReportResult(BaseModel):
+    status: int
+    """What the report would have got alone. With 200 there is `conformance`, and otherwise
+    `error`.
+    """
+    conformance: Conformance | None = None
+    error: Problem | None = None

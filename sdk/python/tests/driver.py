@@ -1,0 +1,68 @@
+"""Lets the scenarios in internal/rig/e2e/clients_test.go call this package, with a line of JSON each way."""
+
+import asyncio
+import inspect
+import json
+import os
+import sys
+from typing import Any
+
+from pydantic_core import to_json
+
+from airpact import ApiError, AsyncClient, Client, OutcomeUnknown, Refused
+from airpact.types import Area, Declaration, Plan, Report
+
+
+async def take(items: Any) -> Any:
+    return await anext(items, None) if inspect.isasyncgen(items) else next(items, None)
+
+
+async def serve(sky: Client | AsyncClient) -> None:
+    stream: Any = None
+
+    async def run(order: dict[str, Any]) -> Any:
+        nonlocal stream
+        name, body = order.get("id", ""), order.get("body", {})
+        match order["do"]:
+            case "file":
+                return sky.file(name, Plan(**body))
+            case "change":
+                return sky.change(name, order["token"], Plan(**body))
+            case "declare":
+                return sky.declare(name, Declaration(**body))
+            case "check":
+                return sky.check(Plan(**body))
+            case "query":
+                return sky.query(Area(**body))
+            case "reportAll":
+                return sky.report_all([Report(**report) for report in body])
+            case "flights":
+                flights, found = sky.flights(), []
+                while flight := await take(flights):
+                    found.append(flight)
+                return found
+            case "watch":
+                stream = sky.watch(Area(**body))
+            case "watchFlights":
+                stream = sky.watch_flights()
+            case "next":
+                pass
+            case method:
+                return getattr(sky, method)(name)
+        return await take(stream)
+
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        try:
+            value = await run(json.loads(line))
+            outcome = {"value": await value if inspect.isawaitable(value) else value}
+        except Refused as refusal:
+            outcome = {"status": refusal.status, "value": refusal.obstacles}
+        except ApiError as error:
+            outcome = {"status": error.status}
+        except OutcomeUnknown:
+            outcome = {"unknown": True}
+        print(to_json(outcome, exclude_none=True).decode(), flush=True)
+
+
+form = AsyncClient if "async" in sys.argv else Client
+asyncio.run(serve(form(os.environ["AIRPACT_URL"], os.environ["AIRPACT_TOKEN"], retry_for_s=60)))

@@ -1,0 +1,149 @@
+"""What the scenarios on a real pool cannot show: how long things take, on simulated time, and bad arguments."""
+
+import asyncio
+import json
+import selectors
+import unittest
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import aclosing
+from typing import Any
+
+import httpx
+
+from airpact import AsyncClient, Client, OutcomeUnknown, Unreachable
+from airpact._nodes import now
+from airpact.types import Area
+
+NEWS = {"id": "f", "reservation": "r", "state": "accepted", "token": "t", "custodian": "c", "flags": []}
+
+
+def simulate(main: Coroutine[Any, Any, None]) -> None:
+    """Runs on a clock that jumps over every wait."""
+
+    class Skipping(selectors.SelectSelector):
+        now = 0.0
+
+        def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+            assert timeout is not None, "it waits for ever"
+            self.now += timeout
+            return []
+
+    class Loop(asyncio.SelectorEventLoop):
+        def time(self) -> float:
+            return clock.now
+
+    clock = Skipping()
+    with asyncio.Runner(loop_factory=lambda: Loop(clock)) as runner:
+        runner.run(main)
+
+
+class Freezing:
+    """A provider whose first node to be called takes `work` over each call, and freezes `at` some moment."""
+
+    def __init__(self, at: float, round_trip: float, work: float) -> None:
+        self.at, self.round_trip, self.work = at, round_trip, work
+        self.first = ""
+        self.paths: list[str] = []
+        urls = [f"https://{name}.invalid" for name in "abc"]
+        self.client = AsyncClient(urls, "token", transport=httpx.MockTransport(self.answer))
+
+    async def answer(self, request: httpx.Request) -> httpx.Response:
+        self.first = self.first or request.url.host
+        self.paths.append(request.url.path)
+        is_first = request.url.host == self.first
+        await asyncio.sleep(self.round_trip + (self.work if is_first and request.url.path != "/healthz" else 0))
+        if is_first and now() >= self.at:
+            await asyncio.sleep(3600)
+
+        async def events() -> AsyncIterator[bytes]:
+            await asyncio.sleep(3600 if is_first else 0)
+            yield f"event: flight\ndata: {json.dumps(NEWS)}\n\n".encode()
+
+        if request.url.path == "/v1/events":
+            return httpx.Response(200, headers={"Content-Type": "text/event-stream"}, content=events())
+        return httpx.Response(200, json={})
+
+
+class Timing(unittest.TestCase):
+    def test_a_frozen_node_is_left_within_a_second(self) -> None:
+        async def calls(at: float) -> None:
+            async with Freezing(at, 0.03, 4).client as sky:
+                for _ in range(3):  # Later calls keep away from it.
+                    await sky.request("POST", "/v1/flights/f/end")
+                self.assertLess(now() - at, 1)
+
+        async def stream(at: float) -> None:
+            async with Freezing(at, 0.03, 0).client as sky, aclosing(sky.watch_flights()) as news:
+                await anext(news)
+                self.assertLess(now() - at, 1)
+
+        for step in range(30):
+            simulate(calls(0.07 * step))
+            simulate(stream(0.07 * step))
+
+    def test_a_busy_node_is_not_left_however_slow_the_link(self) -> None:
+        async def calls(round_trip: float) -> None:
+            nodes = Freezing(3600, round_trip, 4)
+            async with nodes.client as sky:
+                await asyncio.gather(*(sky.request("PUT", "/v1/terms") for _ in range(100)))
+            self.assertEqual(nodes.paths.count("/v1/terms"), 100)
+            self.assertLess(nodes.paths.count("/healthz"), 60, "the calls share their probes")
+
+        for round_trip in (0.001, 0.2, 1.5):
+            simulate(calls(round_trip))
+
+    def test_a_call_that_runs_out_of_time_says_whether_it_may_have_landed(self) -> None:
+        async def call(method: str, failure: Exception, raised: type[Exception]) -> None:
+            def fail(_: httpx.Request) -> httpx.Response:
+                raise failure
+
+            with self.assertRaises(raised):
+                await AsyncClient("https://a.invalid", "t", transport=httpx.MockTransport(fail)).request(method, "/")
+            self.assertAlmostEqual(now(), 30, delta=0.1)
+
+        simulate(call("PUT", httpx.ReadError(""), OutcomeUnknown))
+        simulate(call("PUT", httpx.ConnectError(""), Unreachable))
+        simulate(call("GET", httpx.ReadError(""), Unreachable))
+
+    def test_a_watch_renews_its_subscription_and_then_removes_it(self) -> None:
+        methods = []
+
+        async def heartbeats() -> AsyncIterator[bytes]:
+            while now() < 3700:
+                await asyncio.sleep(5)
+                yield b"id: 1\n\n"
+            yield b"event: resync\ndata: {}\n\n"
+
+        def answer(request: httpx.Request) -> httpx.Response:
+            methods.append(request.method)
+            if request.method == "GET":
+                return httpx.Response(200, headers={"Content-Type": "text/event-stream"}, content=heartbeats())
+            return httpx.Response(200, json={"cursor": "1", "reservations": []})
+
+        async def watch() -> None:
+            sky = AsyncClient("https://a.invalid", "t", transport=httpx.MockTransport(answer))
+            async with aclosing(sky.watch(Area())) as area:
+                await anext(area)
+                await anext(area)
+
+        simulate(watch())
+        self.assertEqual(methods, ["PUT", "POST", "GET", *["PUT"] * 3, "PUT", "POST", "DELETE"])
+
+
+class Arguments(unittest.TestCase):
+    def test_a_credential_never_goes_in_the_clear(self) -> None:
+        for urls in ("", "node:7400", "http://node.invalid", "https://a.invalid,http://127.0.0.1.invalid"):
+            self.assertRaises(ValueError, Client, urls, "token")
+
+    def test_an_id_stays_an_id(self) -> None:
+        paths = []
+
+        def answer(request: httpx.Request) -> httpx.Response:
+            paths.append(request.url.raw_path)
+            return httpx.Response(400)
+
+        with Client("https://a.invalid", "token", transport=httpx.MockTransport(answer)) as sky:
+            self.assertRaises(ValueError, sky.cancel, "..")
+            self.assertRaises(Unreachable, sky.cancel, "../x?y")
+        self.assertEqual(paths, [b"/v1/flights/..%2Fx%3Fy"])
+        self.assertRaises(RuntimeError, sky.cancel, "f")

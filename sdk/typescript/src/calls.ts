@@ -1,0 +1,186 @@
+// Sends one call to one node after another, so that it never applies twice and no try of it lands late.
+
+import { ApiError, OutcomeUnknown, Refused, Unreachable } from "./errors.js";
+import { attemptMs, type Node, Nodes, sleep } from "./nodes.js";
+import type { Obstacles } from "./types.js";
+
+export const needsBasis = 425;
+// These settle earlier tries too. Any other refusal only turns one try away at the door.
+const verdicts = [404, 409, 410, 412, 428];
+const postsThatRead = ["/v1/query", "/v1/check", "/v1/route", "/v1/history"];
+// This is well within the ten seconds for which the pool honours a basis.
+const basisLifeMs = 5000;
+export const firstPauseMs = 25;
+const longestPauseMs = 2000;
+
+export const worthRepeating = (status: number) => status === 429 || status >= 500;
+
+export interface Call {
+  method: string;
+  path: string;
+  body?: unknown;
+  params?: Record<string, string>;
+  headers?: Record<string, string>;
+  streams?: boolean;
+  signal?: AbortSignal;
+}
+
+/** A node's answer. `text` is its body, unless that is a stream, which lasts until `connection` is aborted. */
+export interface Answer {
+  response: Response;
+  text: string;
+  node: Node;
+  connection: AbortController;
+}
+
+/** What the tries of one call share. */
+class Tries {
+  readonly writes: boolean;
+  readonly body: string | undefined;
+  readonly headers: Headers;
+  unknown = false;
+
+  constructor(readonly call: Call) {
+    this.writes = call.method !== "GET" && !postsThatRead.includes(call.path);
+    this.body = JSON.stringify(call.body, (name, value: unknown) => {
+      // It would be sent as null, which means "not given".
+      if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name}: ${value} is not a finite number`);
+      return value;
+    });
+    this.headers = new Headers(call.headers);
+    if (this.body !== undefined) this.headers.set("Content-Type", "application/json");
+    if (this.writes) this.headers.set("Airpact-Call", crypto.randomUUID());
+  }
+
+  noteUnanswered(): void {
+    this.unknown = this.writes;
+    const basis = this.headers.get("Airpact-Basis") ?? "0"; // A try that only asks for a basis cannot land.
+    if (basis !== "0" && !this.headers.has("Airpact-Repeats")) this.headers.set("Airpact-Repeats", basis);
+  }
+}
+
+/** The newest place in the pool's log that an answer has named. */
+class Basis {
+  #value = 0n;
+  #heard = -Infinity;
+
+  get(): bigint {
+    return performance.now() - this.#heard < basisLifeMs ? this.#value : 0n;
+  }
+
+  learn({ headers, status }: Response, stated: bigint): boolean {
+    const given = headers.get("Airpact-Basis") ?? "";
+    if (!/^\d+$/.test(given)) return false;
+    // After a fork, the basis that will do may be lower than the one that was refused.
+    const refused = status === needsBasis && stated === this.#value;
+    if (refused || BigInt(given) > this.get()) [this.#value, this.#heard] = [BigInt(given), performance.now()];
+    return true;
+  }
+}
+
+/** Returns an ApiError only if the answer is a node's. A proxy's says nothing of what a node did. */
+function errorOf({ response: { status, headers }, text }: Answer): Error {
+  let body: Obstacles | null = null;
+  try {
+    body = JSON.parse(text) as Obstacles | null;
+  } catch {
+    // It is not a node's.
+  }
+  if (!body?.error?.code) return new Error(`something other than a node answered ${status}`);
+  const requestId = headers.get("X-Request-Id");
+  return status === 409 ? new Refused(body.error, requestId, body) : new ApiError(status, body.error, requestId);
+}
+
+/** Returns the code with which Node.js says why a fetch failed. Other runtimes give none. */
+const codeOf = (error: unknown) => (error as { cause?: { code?: string } } | undefined)?.cause?.code ?? "";
+const isUntrusted = (error: unknown) => /CERT|UNABLE_TO_VERIFY/.test(codeOf(error));
+const wasNeverSent = (error: unknown) => isUntrusted(error) || ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN"].includes(codeOf(error));
+
+/** Has a signal abort a connection too, until the returned function is called. */
+export function tie(signal: AbortSignal | undefined, connection: AbortController): () => void {
+  const abort = () => connection.abort(signal?.reason);
+  signal?.addEventListener("abort", abort);
+  if (signal?.aborted) abort();
+  return () => signal?.removeEventListener("abort", abort);
+}
+
+export class Caller {
+  readonly nodes: Nodes;
+  readonly #basis = new Basis();
+
+  constructor(
+    urls: readonly string[],
+    private readonly token: () => string | Promise<string>,
+    private readonly retryForMs: number,
+    private readonly fetch: typeof globalThis.fetch,
+  ) {
+    this.nodes = new Nodes(urls, fetch);
+  }
+
+  /** Returns a successful answer. */
+  async send(call: Call): Promise<Answer> {
+    const tries = new Tries(call);
+    const outcome = await this.#persist(tries);
+    if ("response" in outcome) return outcome;
+    const { cause } = outcome;
+    if (cause instanceof ApiError && (verdicts.includes(cause.status) || !tries.unknown)) throw cause;
+    throw new (tries.unknown ? OutcomeUnknown : Unreachable)(`${call.method} ${call.path}: ${String(cause)} ${codeOf(cause)}`.trim(), { cause });
+  }
+
+  async #persist(tries: Tries): Promise<Answer | { cause: unknown }> {
+    const until = performance.now() + this.retryForMs, { signal, streams = false } = tries.call;
+    let cause: unknown;
+    for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
+      for (const node of this.nodes.inOrder(streams)) {
+        try {
+          tries.headers.set("Authorization", `Bearer ${(await this.token()).trim()}`);
+        } catch (error) {
+          return { cause: new Error("there is no token that can be sent", { cause: error }) };
+        }
+        try {
+          const answer = await this.#attempt(tries, node), { ok, status, headers } = answer.response;
+          if (ok) return answer;
+          cause = errorOf(answer);
+          if (!worthRepeating(status)) return { cause };
+          const turnedAway = status === 429 || (status === 503 && cause instanceof ApiError);
+          if (!turnedAway) tries.noteUnanswered();
+          pause = Math.max(pause, 1000 * Number(headers.get("Retry-After")) || 0);
+        } catch (error) {
+          signal?.throwIfAborted();
+          cause = error;
+          if (!wasNeverSent(error)) tries.noteUnanswered();
+        }
+        node.shun();
+        if (performance.now() >= until) return { cause };
+      }
+      if (isUntrusted(cause)) return { cause };
+      // The random part keeps refused clients from returning in step.
+      await sleep(Math.min(pause * (1 + Math.random() / 4), until - performance.now()), signal);
+    }
+  }
+
+  async #attempt(tries: Tries, node: Node): Promise<Answer> {
+    const connection = new AbortController(), untie = tie(tries.call.signal, connection);
+    node.calls++;
+    try {
+      return await this.nodes.within(attemptMs, connection, node, this.#ask(tries, node, connection));
+    } finally {
+      node.calls--;
+      untie();
+    }
+  }
+
+  /** Asks one node, and again for as long as it needs a newer basis. */
+  async #ask({ call, writes, headers, body }: Tries, node: Node, connection: AbortController): Promise<Answer> {
+    const url = new URL(node.url + call.path);
+    for (const [name, value] of Object.entries(call.params ?? {})) url.searchParams.set(name, value);
+    for (;;) {
+      const basis = this.#basis.get();
+      if (writes) headers.set("Airpact-Basis", String(basis));
+      const response = await this.fetch(url, { method: call.method, headers, body, signal: connection.signal, redirect: "manual" });
+      const text = call.streams && response.ok ? "" : await response.text();
+      node.note(response);
+      if (!this.#basis.learn(response, basis) || response.status !== needsBasis) return { response, text, node, connection };
+    }
+  }
+}

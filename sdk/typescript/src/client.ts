@@ -1,0 +1,209 @@
+// The calls that an operator makes.
+
+import { type Call, Caller, needsBasis, worthRepeating } from "./calls.js";
+import { AirpactError, ApiError, Refused } from "./errors.js";
+import { events, news } from "./streams.js";
+import type { Area, Change, Conformance, Declaration, Flight, FlightNews, Obstacles, Plan, Position, QueryResult, Report, ReportResult } from "./types.js";
+
+const maxReports = 1000;
+// How often a report is sent while only it is turned away. Its drone will soon have a newer one.
+const reportRounds = 4;
+// The subscription of a watch that was never closed lapses after watchLifeS.
+const watchLifeS = 3600, watchRenewalMs = 1_200_000;
+
+export interface Options {
+  /** How long a call goes on starting new tries. The default is 30,000. */
+  retryForMs?: number;
+  /** Has a filing, a change or an activation succeed only once no one provider can undo it. */
+  certified?: boolean;
+  /** Replaces the global one, as for a private certificate authority. */
+  fetch?: typeof fetch;
+}
+
+export interface Watching {
+  /** Ends the watch, which then throws the signal's reason. Leaving its loop ends it too. */
+  signal?: AbortSignal;
+}
+
+function flightPath(id: string, action = ""): string {
+  if (["", ".", ".."].includes(id)) throw new TypeError(`"${id}" is not a flight's id`); // The address would be that of another call.
+  return `/v1/flights/${encodeURIComponent(id)}${action}`;
+}
+
+const ifMatch = (token?: string) => (token === undefined ? undefined : { "If-Match": `"${token}"` });
+const pageOf = (call: Call, page: string): Call => ({ ...call, params: { ...call.params, page } });
+
+/** Calls the nodes of one provider. */
+export class Client {
+  readonly #caller: Caller;
+  readonly #demand: Record<string, string>;
+
+  /**
+   * @param urls a list of the nodes, or one text with commas
+   * @param token the credential, or a function that gives it for each try
+   */
+  constructor(urls: string | readonly string[], token: string | (() => string | Promise<string>), options: Options = {}) {
+    const { retryForMs = 30_000, certified, fetch: send = fetch } = options;
+    const list = typeof urls === "string" ? urls.split(",") : urls;
+    this.#caller = new Caller(list, typeof token === "string" ? () => token : token, retryForMs, (url, init) => send(url, init));
+    this.#demand = certified ? { assurance: "certified" } : {};
+  }
+
+  /** Files a flight under an id of your choice. Throws Refused if something is in its way. */
+  async file(id: string, plan: Plan): Promise<Flight> {
+    return this.#json({ method: "PUT", path: flightPath(id), body: plan, params: this.#demand });
+  }
+
+  /** Replaces the plan of the flight whose current token is `token`. A refusal leaves the old plan in force. */
+  async change(id: string, token: string, plan: Plan): Promise<Flight> {
+    return this.#json({ method: "PUT", path: flightPath(id), body: plan, params: this.#demand, headers: ifMatch(token) });
+  }
+
+  /** Says that the flight is about to take off. One that is flagged `undone` needs its `token`. */
+  async activate(id: string, token?: string): Promise<Flight> {
+    return this.#json({ method: "POST", path: flightPath(id, "/activate"), params: this.#demand, headers: ifMatch(token) });
+  }
+
+  /** Says that a flight in the air has left its plan, or is back inside it. */
+  async declare(id: string, declaration: Declaration): Promise<Flight> {
+    return this.#json({ method: "POST", path: flightPath(id, "/declare"), body: declaration });
+  }
+
+  /** Ends a flight whose drone has landed, and frees the rest of its sky. */
+  async end(id: string): Promise<Flight> {
+    return this.#json({ method: "POST", path: flightPath(id, "/end") });
+  }
+
+  /** Cancels a flight. A drone that has reported from the air keeps a hazard until the flight is ended. */
+  async cancel(id: string): Promise<Flight> {
+    return this.#json({ method: "DELETE", path: flightPath(id) });
+  }
+
+  /** Reads a flight, with its details and flags. */
+  async flight(id: string): Promise<Flight> {
+    return this.#json({ method: "GET", path: flightPath(id) });
+  }
+
+  /** Yields your flights. After the last, it throws AirpactError if the provider cannot tell whose some are. */
+  async *flights({ live = false } = {}): AsyncGenerator<Flight, void> {
+    const call = { method: "GET", path: "/v1/flights", params: { live: String(live) } };
+    for await (const { flights, unnamed } of this.#pages<{ flights: Flight[]; unnamed?: string[]; next?: string }>(call)) {
+      yield* flights;
+      if (unnamed?.length) throw new AirpactError(`the provider has lost the names of ${unnamed.length} flights, which may be yours`);
+    }
+  }
+
+  /** Says what would block a plan, or that change of `flight`, and reserves nothing. */
+  async check(plan: Plan, flight?: string): Promise<Obstacles> {
+    const call = { method: "POST", path: "/v1/check", body: plan, params: flight === undefined ? undefined : { flight } };
+    const obstacles = await this.#json<Obstacles>(call);
+    await this.#addLaterPages(call, obstacles);
+    return obstacles;
+  }
+
+  /** Reports where one drone is. */
+  async report(id: string, position: Position): Promise<Conformance> {
+    return this.#json({ method: "POST", path: flightPath(id, "/positions"), body: position });
+  }
+
+  /**
+   * Reports any number of drones, and returns a result for each, in their order.
+   * A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
+   */
+  async reportAll(reports: readonly Report[]): Promise<ReportResult[]> {
+    const parts = [];
+    for (let first = 0; first < reports.length; first += maxReports) {
+      parts.push(this.#reportSome(reports.slice(first, first + maxReports), reportRounds));
+    }
+    return (await Promise.all(parts)).flat();
+  }
+
+  /** Returns all that overlaps an area, each with only its volumes there. */
+  async query(area: Area, { signal }: Watching = {}): Promise<QueryResult> {
+    let whole: QueryResult = { cursor: "", reservations: [] };
+    for await (const page of this.#pages<QueryResult>({ method: "POST", path: "/v1/query", body: { area }, signal })) {
+      whole = { cursor: page.cursor, reservations: whole.reservations.concat(page.reservations) };
+    }
+    return whole;
+  }
+
+  /** Yields all that is in an area, and then each change to it. Any later QueryResult replaces all before it. */
+  async *watch(area: Area, { signal }: Watching = {}): AsyncGenerator<QueryResult | Change, void> {
+    const subscription = `watch-${crypto.randomUUID()}`, path = `/v1/subscriptions/${subscription}`;
+    const subscribe = async () => {
+      await this.#json({ method: "PUT", path, body: { area, lifetime_s: watchLifeS }, signal });
+      return performance.now() + watchRenewalMs;
+    };
+    try {
+      for (;;) {
+        let renewal = await subscribe();
+        const whole = await this.query(area, { signal });
+        yield whole;
+        try {
+          for await (const { event, data } of events(this.#caller, { subscription }, signal, whole.cursor)) {
+            if (event === "change") yield JSON.parse(data) as Change;
+            if (event === "resync" || event === "unsubscribed") break;
+            if (performance.now() > renewal) renewal = await subscribe();
+          }
+        } catch (error) {
+          if (!(error instanceof ApiError && error.status === 404)) throw error; // That says that the subscription has gone.
+        }
+      }
+    } finally {
+      await this.#json({ method: "DELETE", path, signal: AbortSignal.timeout(2000) }).catch(() => undefined);
+    }
+  }
+
+  /** Yields each of your flights as it is flagged, off nominal or in a rival's custody, or no longer is. */
+  watchFlights({ signal }: Watching = {}): AsyncGenerator<FlightNews, void> {
+    return news(this.#caller, (id) => this.#json({ method: "GET", path: flightPath(id), signal }), signal);
+  }
+
+  /** Makes any other call of the API as safely. `token` goes in If-Match. */
+  async request(method: string, path: string, body?: unknown, token?: string): Promise<unknown> {
+    if (!path.startsWith("/")) throw new TypeError(`"${path}" is not a path, such as /v1/terms`);
+    return this.#json({ method: method.toUpperCase(), path, body, headers: ifMatch(token) });
+  }
+
+  async #json<T>(call: Call): Promise<T> {
+    try {
+      return JSON.parse((await this.#caller.send(call)).text) as T;
+    } catch (error) {
+      if (error instanceof Refused) await this.#addLaterPages(call, error.obstacles);
+      throw error;
+    }
+  }
+
+  async *#pages<T extends { next?: string }>(call: Call): AsyncGenerator<T, void> {
+    let page = await this.#json<T>(call);
+    yield page;
+    while (page.next) yield (page = await this.#json<T>(pageOf(call, page.next)));
+  }
+
+  async #addLaterPages(call: Call, obstacles: Obstacles): Promise<void> {
+    while (obstacles.next) { // A request that carries a page never commits.
+      let more: Obstacles;
+      try {
+        more = JSON.parse((await this.#caller.send(pageOf(call, obstacles.next))).text) as Obstacles;
+      } catch (error) {
+        if (!(error instanceof Refused)) throw error;
+        more = error.obstacles;
+      }
+      obstacles.conflicts = obstacles.conflicts.concat(more.conflicts);
+      obstacles.missed = obstacles.missed.concat(more.missed);
+      obstacles.meetings = (obstacles.meetings ?? []).concat(more.meetings ?? []);
+      obstacles.next = more.next;
+    }
+  }
+
+  async #reportSome(reports: readonly Report[], rounds: number): Promise<ReportResult[]> {
+    const { text, node } = await this.#caller.send({ method: "POST", path: "/v1/positions", body: { reports } });
+    const { results } = JSON.parse(text) as { results: ReportResult[] };
+    if (results.length !== reports.length) throw new AirpactError("the answer does not have a result for each report");
+    if (results.some(({ status }) => worthRepeating(status))) node.shun();
+    const again = results.map(({ status }) => status === needsBasis || worthRepeating(status));
+    if (rounds === 1 || !again.includes(true)) return results;
+    const later = await this.#reportSome(reports.filter((_, i) => again[i]), rounds - 1).catch(() => []); // Each keeps its last result.
+    return results.map((result, i) => (again[i] && later.shift()) || result);
+  }
+}

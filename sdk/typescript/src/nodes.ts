@@ -1,0 +1,130 @@
+// Chooses among a provider's nodes, and leaves a frozen one within a second.
+//
+// A node may rightly take 5 s to answer, so no timeout can be that short. But a node that is only busy still answers
+// /healthz at once. So a node that has been quiet is asked that, and is left if it stays silent while another answers.
+
+export const attemptMs = 6000;
+// A node is probed once it has been quiet for quietMs. The others are probed othersAfterMs later,
+// and it is frozen after frozenAfterMs, or thrice the time that another took.
+const quietMs = 250, othersAfterMs = 150, frozenAfterMs = 500;
+const shunFailedMs = 1000, shunFrozenMs = 10_000;
+// The seat is a trip nearer to the other providers, so its first seatCalls count as none while it is under seatLoad.
+const seatCalls = 64, seatLoad = 70;
+
+/** Resolves to true after so long, or to false once the signal is aborted. */
+export function sleep(ms: number, signal?: AbortSignal): Promise<boolean> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve(!signal?.aborted);
+    };
+    const timer = setTimeout(wake, ms);
+    signal?.addEventListener("abort", wake);
+    if (signal?.aborted) wake();
+  });
+}
+
+export class Node {
+  readonly url: string;
+  calls = 0;
+  preferred = false;
+  heard = -Infinity;
+  shunnedUntil = -Infinity;
+  examination: Promise<boolean> | undefined;
+
+  constructor(url: string) {
+    const parsed = URL.canParse(url) ? new URL(url) : undefined;
+    if (parsed?.protocol !== "http:" && parsed?.protocol !== "https:") {
+      throw new TypeError(`"${url}" is not a node's URL, such as https://node.example:7400`);
+    }
+    if (parsed.protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(parsed.hostname)) {
+      throw new TypeError(`${url} would send credentials in the clear: use https beyond loopback`);
+    }
+    this.url = parsed.href.replace(/\/$/, "");
+  }
+
+  note({ headers }: Response): void {
+    this.preferred = headers.has("Airpact-Seat") && Number(headers.get("Airpact-Load")) < seatLoad;
+    this.heard = performance.now();
+  }
+
+  shun(ms = shunFailedMs): void {
+    this.preferred = false;
+    this.shunnedUntil = Math.max(this.shunnedUntil, performance.now() + ms);
+  }
+}
+
+export class Nodes {
+  readonly #all: Node[];
+  readonly #fetch: typeof fetch;
+
+  constructor(urls: readonly string[], send: typeof fetch) {
+    if (urls.length === 0) throw new TypeError("give the URL of at least one node");
+    this.#all = urls.map((url) => new Node(url));
+    this.#fetch = send;
+  }
+
+  /** Returns the nodes, the best first. Streams keep away from the seat, which every clearance needs. */
+  inOrder(forStream: boolean): Node[] {
+    const now = performance.now(), seat = forStream ? seatCalls : -seatCalls;
+    return this.#all
+      .map((node) => ({ node, free: Math.max(node.shunnedUntil, now), strain: node.calls + (node.preferred ? seat : 0) + Math.random() }))
+      .sort((a, b) => a.free - b.free || a.strain - b.strain)
+      .map(({ node }) => node);
+  }
+
+  /** Awaits work on a connection. It aborts the connection after so long, or once `watched` is frozen. */
+  async within<T>(ms: number, connection: AbortController, watched: Node | undefined, work: Promise<T>): Promise<T> {
+    const done = new AbortController();
+    const limit = setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
+    if (watched && this.#all.length > 1) void this.#leaveIfFrozen(watched, connection, done.signal);
+    try {
+      return await work;
+    } finally {
+      clearTimeout(limit);
+      done.abort();
+    }
+  }
+
+  async #leaveIfFrozen(node: Node, connection: AbortController, done: AbortSignal): Promise<void> {
+    for (let pause = quietMs; await sleep(pause, done); ) {
+      pause = node.heard + quietMs - performance.now();
+      if (pause > 0) continue;
+      node.examination ??= this.#isFrozen(node).finally(() => (node.examination = undefined)); // All calls share one.
+      if ((await node.examination) && !done.aborted) connection.abort(new Error("the node gives no sign of life, and another does"));
+      pause = quietMs;
+    }
+  }
+
+  async #isFrozen(node: Node): Promise<boolean> {
+    const decided = new AbortController(), { signal } = decided;
+    let frozen = false;
+    const outlive = async (other: Node) => {
+      if (!(await sleep(othersAfterMs, signal))) return;
+      const asked = performance.now();
+      if (!(await this.#probe(other, signal))) return;
+      const took = performance.now() - asked;
+      if (!(await sleep(Math.max(frozenAfterMs - othersAfterMs - took, 2 * took), signal))) return;
+      frozen = true;
+      node.shun(shunFrozenMs);
+      decided.abort();
+    };
+    // A refusal counts as life, since a node that is stopping still finishes its work.
+    void this.#probe(node, signal).then(() => decided.abort());
+    for (const other of this.#all) if (other !== node) void outlive(other);
+    await sleep(attemptMs, signal);
+    decided.abort();
+    return frozen;
+  }
+
+  async #probe(node: Node, signal: AbortSignal): Promise<boolean> {
+    try {
+      await (await this.#fetch(`${node.url}/healthz`, { signal, redirect: "manual" })).text();
+    } catch {
+      return false;
+    }
+    node.heard = performance.now();
+    return true;
+  }
+}

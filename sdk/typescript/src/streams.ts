@@ -1,0 +1,100 @@
+// Reads event streams, and makes up for what falls between two connections.
+
+import { createParser } from "eventsource-parser";
+import { type Caller, firstPauseMs, tie } from "./calls.js";
+import { AirpactError, ApiError } from "./errors.js";
+import { sleep } from "./nodes.js";
+import type { Flight, FlightNews } from "./types.js";
+
+// A node sends its cursor every 5 s, so a stream this quiet is dead.
+const silenceMs = 12_000;
+
+/** One of the node's events, or "connected" for a new connection, or "cursor" if the node has sent only that. */
+interface StreamEvent {
+  event?: string;
+  id?: string;
+  data: string;
+}
+
+/** Yields a stream's events, and resumes it at another node when its connection ends. */
+export async function* events(caller: Caller, params: Record<string, string>, signal?: AbortSignal, cursor = ""): AsyncGenerator<StreamEvent, void> {
+  const urgent = "flights" in params; // Flags are worth a probe of the node four times a second.
+  for (;;) {
+    const headers = cursor ? { "Last-Event-ID": cursor } : undefined;
+    const { response, node, connection } = await caller.send({ method: "GET", path: "/v1/events", params, headers, signal, streams: true });
+    cursor ||= response.headers.get("Airpact-Cursor") ?? "";
+    const arrived: StreamEvent[] = [{ event: "connected", data: "" }];
+    const parser = createParser({
+      onEvent: (event) => arrived.push(event),
+      onComment: (text) => text.startsWith("cursor ") && arrived.push({ event: "cursor", id: text.slice("cursor ".length), data: "" }),
+    });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader(), untie = tie(signal, connection);
+    try {
+      while (reader) {
+        const read = await caller.nodes.within(silenceMs, connection, urgent ? node : undefined, reader.read()).catch(() => undefined);
+        if (read?.value === undefined) break;
+        parser.feed(read.value);
+        for (const event of arrived.splice(0)) {
+          cursor = event.id ?? cursor;
+          yield event;
+        }
+      }
+    } finally {
+      untie();
+      connection.abort();
+    }
+    signal?.throwIfAborted();
+    node.shun();
+    await sleep(firstPauseMs);
+  }
+}
+
+/** Says whether a new connection would repeat the news. */
+function needsAttention(news: FlightNews): boolean {
+  if (news.flags.length > 0 || news.handoff_overdue) return true;
+  if (news.state === "activated") return news.custodian !== news.provider;
+  return news.state === "nonconforming" || news.state === "contingent";
+}
+
+type Read = (id: string) => Promise<Flight>;
+
+/** Returns how a flight stands now, or undefined if no node can say. One that its provider no longer knows is over. */
+async function readAgain(last: FlightNews, read: Read): Promise<FlightNews | undefined> {
+  try {
+    const { state, token, custodian, flags, handoff_overdue } = await read(last.id);
+    return { ...last, state, token, custodian, flags, handoff_overdue };
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 404) return { ...last, state: "cancelled", flags: [], handoff_overdue: undefined };
+    if (!(error instanceof AirpactError)) throw error;
+  }
+}
+
+/**
+ * Yields news of the caller's flights.
+ *
+ * A connection opens with the flights that need attention, and says nothing of the others. So a
+ * flight that was last told as needing it, and that the new connection leaves out, is read instead.
+ */
+export async function* news(caller: Caller, read: Read, signal?: AbortSignal): AsyncGenerator<FlightNews, void> {
+  const standing = new Map<string, FlightNews>();
+  let unconfirmed = new Map(standing), cursors = 0;
+  const noted = (news: FlightNews) => {
+    unconfirmed.delete(news.id);
+    standing.delete(news.id);
+    if (needsAttention(news)) standing.set(news.id, news);
+    return news;
+  };
+  for await (const { event, data } of events(caller, { flights: "true" }, signal)) {
+    if (event === "connected") {
+      [unconfirmed, cursors] = [new Map(standing), 0];
+    } else if (event === "flight") {
+      yield noted(JSON.parse(data) as FlightNews);
+    } else if (event === "cursor" && ++cursors > 1) { // The second follows the opening news.
+      for (const last of unconfirmed.values()) {
+        const latest = await readAgain(last, read);
+        if (!latest) break; // The next cursor brings another chance.
+        if (!needsAttention(latest)) yield noted(latest);
+      }
+    }
+  }
+}

@@ -1,0 +1,579 @@
+// Generated from openapi.yaml by sdk/typescript/generate.js. DO NOT EDIT.
+
+export type paths = Record<string, never>;
+export type webhooks = Record<string, never>;
+export interface components {
+    schemas: {
+        /**
+         * Area
+         * @description A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above` says otherwise. Both ranges are half-open,
+         *     and a bound that is left out is no bound.
+         */
+        Area: {
+            polygon?: components["schemas"]["Polygon"];
+            circle?: components["schemas"]["Circle"];
+            /** Format: double */
+            floor_m?: number;
+            /** Format: double */
+            ceiling_m?: number;
+            start?: components["schemas"]["Time"];
+            end?: components["schemas"]["Time"];
+            above?: components["schemas"]["Above"];
+            geoid_m?: components["schemas"]["Geoid"];
+            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
+            ground_elevation_m?: components["schemas"]["GroundElevation"];
+            ground_m?: components["schemas"]["Ground"];
+        } & ({
+            polygon: components["schemas"]["Polygon"];
+        } | {
+            circle: components["schemas"]["Circle"];
+        });
+        /** Change */
+        Change: {
+            /** @enum {string} */
+            change: "put" | "removed";
+            reservation: components["schemas"]["Reservation"];
+            subscriptions: string[];
+        };
+        /** Conformance */
+        Conformance: {
+            conforming: boolean;
+            /** @description Why the report has left the drone's earlier place blocked. */
+            doubt?: string;
+            /** @description The flight's, after a report with give_back, which may change it. */
+            token?: string;
+            state: components["schemas"]["State"];
+            custodian: string;
+        };
+        /** Declaration */
+        Declaration: {
+            /** @enum {string} */
+            state: "nonconforming" | "contingent" | "activated";
+            volumes?: components["schemas"]["Volumes"];
+        };
+        /** Flight */
+        Flight: {
+            assurance: components["schemas"]["Assurance"];
+            id: string;
+            state: components["schemas"]["State"];
+            /** Format: uuid */
+            reservation: string;
+            token: string;
+            priority: number;
+            volumes: components["schemas"]["Volumes"];
+            /**
+             * Format: double
+             * @description How much later than asked the volumes are.
+             */
+            delay_s: number;
+            /** @description The plan that was granted: 0 for the main one, 1 for the next, and so on. */
+            alternative: number;
+            arrivals?: components["schemas"]["Arrivals"];
+            legs: {
+                region: string;
+                start: components["schemas"]["Time"];
+                end: components["schemas"]["Time"];
+            }[];
+            custodian: string;
+            /** @description The provider that should have taken custody and has not. */
+            handoff_overdue?: string;
+            outranks: string[];
+            flags: components["schemas"]["Flags"];
+            details?: {
+                [key: string]: unknown;
+            };
+            /** @description This plan's request was never acknowledged. Repeating it saves the details. */
+            details_missing?: boolean;
+            /** @description It closed between a backup and the loss of the provider's book. Its plan and details are as of that backup, and unless its timeline shows how it closed, its state is a guess. */
+            unrecorded?: boolean;
+            /** @description A bearer token that names only the reservation. */
+            pass?: string;
+            /** @description Ends the flight at any provider. Reveal it only for that. */
+            end_secret?: string;
+        };
+        /** FlightNews */
+        FlightNews: {
+            /** @description The flight's own. */
+            provider?: string;
+            id: string;
+            /** Format: uuid */
+            reservation: string;
+            state: components["schemas"]["State"];
+            token: string;
+            custodian: string;
+            handoff_overdue?: string;
+            flags: components["schemas"]["Flags"];
+        };
+        /** Obstacles */
+        Obstacles: {
+            error?: components["schemas"]["Problem"];
+            conflicts: components["schemas"]["Reservations"];
+            missed: components["schemas"]["Reservations"];
+            /** @description Which volume of the plan meets which of this page's conflicts, and when. */
+            meetings?: {
+                volume: number;
+                /** Format: uuid */
+                reservation: string;
+                start: components["schemas"]["Time"];
+                end: components["schemas"]["Time"];
+            }[];
+            /**
+             * Format: uuid
+             * @description The id that the plan has or would have, by which a restriction can admit it. A dry run has it with `flight`.
+             */
+            reservation?: string;
+            /** @description Regions whose terms refuse the plan. */
+            closed_regions?: string[];
+            /**
+             * Format: double
+             * @description The least delay that would clear the plan, if one was found.
+             */
+            earliest_delay_s?: number;
+            /**
+             * Format: double
+             * @description How much higher the main route could cruise to be clear with no delay, if that was found. Plain volumes get none.
+             */
+            clear_higher_m?: number;
+            /**
+             * Format: double
+             * @description The same, lower. The ground is not looked at.
+             */
+            clear_lower_m?: number;
+            /** @description The plan that a dry run would be granted. */
+            alternative?: number;
+            next?: string;
+        };
+        /** Plan */
+        Plan: {
+            volumes?: components["schemas"]["Volumes"];
+            route?: components["schemas"]["Route"];
+            /**
+             * @description More plans, the most wanted first. Of all the plans, the one that clears with the least delay is
+             *     granted, and the earlier on a tie. Each further cruising height of a route counts as one.
+             */
+            alternatives?: ({
+                volumes?: components["schemas"]["Volumes"];
+                route?: components["schemas"]["Route"];
+            } & ({
+                volumes: components["schemas"]["Volumes"];
+            } | {
+                route: components["schemas"]["Route"];
+            }))[];
+            priority?: number;
+            /** @description Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them. */
+            details?: {
+                [key: string]: unknown;
+            };
+            /**
+             * Format: double
+             * @description Grant the earliest clear departure within this many seconds.
+             */
+            delay_up_to_s?: number;
+            /** @description The same as the parameter. */
+            page?: string;
+        } & ({
+            volumes: components["schemas"]["Volumes"];
+        } | {
+            route: components["schemas"]["Route"];
+        });
+        /**
+         * Position
+         * @description Where a drone was, and when.
+         */
+        Position: {
+            point: components["schemas"]["Point"];
+            /** Format: double */
+            altitude_m: number;
+            time: components["schemas"]["Time"];
+            /**
+             * @description Say `ground` only if the autopilot does. The default is `airborne`.
+             * @enum {string}
+             */
+            status?: "airborne" | "ground";
+            above?: components["schemas"]["Above"];
+            geoid_m?: components["schemas"]["Geoid"];
+            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
+            ground_elevation_m?: components["schemas"]["GroundElevation"];
+            ground_m?: components["schemas"]["Ground"];
+            /**
+             * Format: double
+             * @description Speed over the ground.
+             */
+            speed_m_s?: number;
+            /**
+             * Format: double
+             * @description Clockwise from true north.
+             */
+            track_deg?: number;
+            /**
+             * Format: double
+             * @description How far the drone may be from `point`.
+             */
+            accuracy_m?: number;
+            /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
+            give_back?: boolean;
+            /**
+             * Format: double
+             * @description With give_back, the volumes ahead allow the drone to be only this early or late from here on.
+             */
+            time_margin_s?: number;
+        };
+        /** QueryResult */
+        QueryResult: {
+            /** @description Send it as `Last-Event-ID` to follow on from this answer. */
+            cursor: string;
+            reservations: components["schemas"]["Reservations"];
+            next?: string;
+        };
+        /**
+         * Report
+         * @description A position of one of the caller's flights.
+         */
+        Report: {
+            flight: string;
+            point: components["schemas"]["Point"];
+            /** Format: double */
+            altitude_m: number;
+            time: components["schemas"]["Time"];
+            /**
+             * @description Say `ground` only if the autopilot does. The default is `airborne`.
+             * @enum {string}
+             */
+            status?: "airborne" | "ground";
+            above?: components["schemas"]["Above"];
+            geoid_m?: components["schemas"]["Geoid"];
+            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
+            ground_elevation_m?: components["schemas"]["GroundElevation"];
+            ground_m?: components["schemas"]["Ground"];
+            /**
+             * Format: double
+             * @description Speed over the ground.
+             */
+            speed_m_s?: number;
+            /**
+             * Format: double
+             * @description Clockwise from true north.
+             */
+            track_deg?: number;
+            /**
+             * Format: double
+             * @description How far the drone may be from `point`.
+             */
+            accuracy_m?: number;
+            /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
+            give_back?: boolean;
+            /**
+             * Format: double
+             * @description With give_back, the volumes ahead allow the drone to be only this early or late from here on.
+             */
+            time_margin_s?: number;
+        };
+        /** ReportResult */
+        ReportResult: {
+            /** @description What the report would have got alone. With 200 there is `conformance`, and otherwise `error`. */
+            status: number;
+            conformance?: components["schemas"]["Conformance"];
+            error?: components["schemas"]["Problem"];
+        };
+        /** Polygon */
+        Polygon: components["schemas"]["Point"][];
+        /** Circle */
+        Circle: {
+            center: components["schemas"]["Point"];
+            /** Format: double */
+            radius_m: number;
+        };
+        /**
+         * Time
+         * Format: date-time
+         * @description Kept to the microsecond.
+         */
+        Time: string;
+        /**
+         * Above
+         * @description What heights are measured from. The default is the WGS84 ellipsoid.
+         * @enum {string}
+         */
+        Above: "ellipsoid" | "sea_level" | "takeoff" | "ground";
+        /**
+         * Geoid
+         * Format: double
+         * @description The height of sea level above the ellipsoid there. It replaces the built-in EGM96.
+         */
+        Geoid: number;
+        /**
+         * TakeoffElevation
+         * Format: double
+         * @description The height of the take-off above sea level.
+         */
+        TakeoffElevation: number;
+        /**
+         * GroundElevation
+         * @description The lowest and highest ground, above sea level. It replaces the provider's tiles.
+         */
+        GroundElevation: number[];
+        /**
+         * Ground
+         * @description The lowest and highest ground, above the ellipsoid. It replaces the provider's tiles.
+         */
+        Ground: number[];
+        /** Reservation */
+        Reservation: {
+            /** Format: uuid */
+            id: string;
+            /** @enum {string} */
+            kind: "reservation" | "restriction" | "hazard";
+            provider: string;
+            priority: number;
+            state: components["schemas"]["State"];
+            token: string;
+            custodian: string;
+            /**
+             * Format: uuid
+             * @description On a hazard, the flight that it is about.
+             */
+            reservation?: string;
+            volumes: components["schemas"]["Volumes"];
+            assurance?: components["schemas"]["Assurance"];
+            /** @description In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again. */
+            undone?: boolean;
+            /** @description The authority of the charter that published a restriction. */
+            authority?: string;
+            /** @description A restriction's. */
+            reason?: string;
+            /** @description The geozone that a restriction was imported from. */
+            zone?: string;
+            /** @description A restriction lasts until it is lifted. Its last volumes end at 9999-01-01T00:00:00Z. */
+            permanent?: boolean;
+            admits?: components["schemas"]["Admits"];
+        };
+        /**
+         * State
+         * @enum {string}
+         */
+        State: "accepted" | "activated" | "nonconforming" | "contingent" | "ended" | "cancelled";
+        /** Volumes */
+        Volumes: components["schemas"]["Volume"][];
+        /**
+         * Assurance
+         * @description No one provider can undo what is `certified`. It is `majority` while too few providers have voted for that.
+         *     A reservation has it when it is the whole answer, and not in lists or events.
+         * @enum {string}
+         */
+        Assurance: "certified" | "majority";
+        /**
+         * Arrivals
+         * @description When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
+         */
+        Arrivals: {
+            /** @description Its place in the route, such as "waypoint 2" or "line 5". */
+            name: string;
+            point: components["schemas"]["Point"];
+            expected?: components["schemas"]["Time"];
+            earliest: components["schemas"]["Time"];
+            latest: components["schemas"]["Time"];
+        }[];
+        /**
+         * Flags
+         * @description What now conflicts with the flight. `undone` names its own reservation, and says that the pool has undone a `majority` answer about it.
+         */
+        Flags: components["schemas"]["Flag"][];
+        /** Problem */
+        Problem: {
+            code: string;
+            message: string;
+            /** @example volumes[3].polygon */
+            field?: string;
+        };
+        /** Reservations */
+        Reservations: components["schemas"]["Reservation"][];
+        /**
+         * Route
+         * @description Waypoints or a file. Whatever the route needs and lacks is named in a 400, and never guessed.
+         */
+        Route: {
+            /** @description [lng, lat] or [lng, lat, altitude]. */
+            waypoints?: number[][];
+            /** @description The text of a .plan, .waypoints, KML, GPX, GeoJSON, DJI WPML or Litchi CSV file. */
+            file?: string;
+            /**
+             * Format: byte
+             * @description Any such file as it was saved, or a KMZ.
+             */
+            file_base64?: string;
+            /** @description Which of a file's lines to fly: its name, or its number from 1. */
+            line?: string;
+            /**
+             * @description By default the file's, or else any. A timetable is a line that is flown with no halt at a corner.
+             * @enum {string}
+             */
+            aircraft?: "copter" | "aeroplane" | "vtol" | "timetable";
+            /**
+             * @description By default the file's, or else either.
+             * @enum {string}
+             */
+            autopilot?: "ardupilot" | "px4";
+            /**
+             * @description What follows a mission that ends in the air.
+             * @enum {string}
+             */
+            finish?: "hover" | "return" | "land" | "first_waypoint" | "reverse";
+            /** @description Adds to a line a climb from the ground beneath its first point. */
+            takes_off?: boolean;
+            /** @description Adds to a line a descent to the ground beneath its last point. */
+            lands?: boolean;
+            /** @description The waypoints of a line at which the aircraft hovers. */
+            stops?: {
+                /** @description Its position in the line, from 0. */
+                waypoint: number;
+                /**
+                 * Format: double
+                 * @description How long the whole stop lasts.
+                 */
+                hover_s: number;
+                /**
+                 * Format: double
+                 * @description The lowest that the parcel or the aircraft goes meanwhile.
+                 */
+                lower_to_m?: number;
+            }[];
+            /** @description Choices of height for waypoints that have none, the most wanted first. A choice is one height, and optionally another for after each stop. */
+            cruise_heights_m?: number[][];
+            above?: components["schemas"]["Above"];
+            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
+            ground_elevation_m?: components["schemas"]["GroundElevation"];
+            /**
+             * Format: double
+             * @description A VTOL's speed along the legs that it flies as a copter.
+             */
+            hover_speed_m_s?: number;
+            /**
+             * Format: double
+             * @description Replaces margin_m while the aircraft rises from a pad, or comes down on one.
+             */
+            pad_margin_m?: number;
+            depart?: components["schemas"]["Time"];
+            /**
+             * Format: double
+             * @description Over the ground, until the file commands another.
+             */
+            speed_m_s?: number;
+            /** Format: double */
+            climb_m_s?: number;
+            /**
+             * Format: double
+             * @description The default is the climb.
+             */
+            descent_m_s?: number;
+            /**
+             * Format: double
+             * @description The longest that a flight lasts which loops, hovers or circles with no end.
+             */
+            duration_s?: number;
+            /** Format: double */
+            margin_m?: number;
+            /** Format: double */
+            vertical_margin_m?: number;
+            /** Format: double */
+            time_margin_s?: number;
+            /**
+             * Format: double
+             * @description The share by which any speed may be higher or lower.
+             */
+            speed_tolerance?: number;
+            /**
+             * Format: double
+             * @description About how many seconds of flight one volume covers. By default volumes are short near pads and in climbs.
+             */
+            slice_s?: number;
+            /**
+             * Format: double
+             * @description For waypoints that have none.
+             */
+            altitude_m?: number;
+            geoid_m?: components["schemas"]["Geoid"];
+            home?: components["schemas"]["Point"];
+            /**
+             * Format: double
+             * @description The height of the take-off above the ellipsoid.
+             */
+            home_altitude_m?: number;
+            ground_m?: components["schemas"]["Ground"];
+            /** @description The lowest and highest ground at a mission's landings, above sea level. */
+            landing_elevation_m?: number[];
+            /**
+             * Format: double
+             * @description The height above home of a return to launch.
+             */
+            return_altitude_m?: number;
+            /** Format: double */
+            loiter_radius_m?: number;
+        };
+        /**
+         * Point
+         * @description [lng, lat] in degrees.
+         */
+        Point: number[];
+        /**
+         * Admits
+         * @description The reservations that a restriction neither blocks nor flags.
+         */
+        Admits: string[];
+        /** Volume */
+        Volume: components["schemas"]["Area"] & {
+            /** Format: double */
+            floor_m: number;
+            /** Format: double */
+            ceiling_m: number;
+            start: components["schemas"]["Time"];
+            end: components["schemas"]["Time"];
+        };
+        /** Flag */
+        Flag: {
+            /** @enum {string} */
+            reason: "outranked" | "restriction" | "hazard" | "undone";
+            /** Format: uuid */
+            reservation: string;
+        };
+    };
+    responses: never;
+    parameters: never;
+    requestBodies: never;
+    headers: never;
+    pathItems: never;
+}
+export type Area = components['schemas']['Area'];
+export type Change = components['schemas']['Change'];
+export type Conformance = components['schemas']['Conformance'];
+export type Declaration = components['schemas']['Declaration'];
+export type Flight = components['schemas']['Flight'];
+export type FlightNews = components['schemas']['FlightNews'];
+export type Obstacles = components['schemas']['Obstacles'];
+export type Plan = components['schemas']['Plan'];
+export type Position = components['schemas']['Position'];
+export type QueryResult = components['schemas']['QueryResult'];
+export type Report = components['schemas']['Report'];
+export type ReportResult = components['schemas']['ReportResult'];
+export type Polygon = components['schemas']['Polygon'];
+export type Circle = components['schemas']['Circle'];
+export type Time = components['schemas']['Time'];
+export type Above = components['schemas']['Above'];
+export type Geoid = components['schemas']['Geoid'];
+export type TakeoffElevation = components['schemas']['TakeoffElevation'];
+export type GroundElevation = components['schemas']['GroundElevation'];
+export type Ground = components['schemas']['Ground'];
+export type Reservation = components['schemas']['Reservation'];
+export type State = components['schemas']['State'];
+export type Volumes = components['schemas']['Volumes'];
+export type Assurance = components['schemas']['Assurance'];
+export type Arrivals = components['schemas']['Arrivals'];
+export type Flags = components['schemas']['Flags'];
+export type Problem = components['schemas']['Problem'];
+export type Reservations = components['schemas']['Reservations'];
+export type Route = components['schemas']['Route'];
+export type Point = components['schemas']['Point'];
+export type Admits = components['schemas']['Admits'];
+export type Volume = components['schemas']['Volume'];
+export type Flag = components['schemas']['Flag'];
+export type $defs = Record<string, never>;
+export type operations = Record<string, never>;

@@ -1,0 +1,101 @@
+// What the scenarios on a real pool cannot show: how long things take, on simulated time, and bad arguments.
+import assert from "node:assert/strict";
+import { mock, test } from "node:test";
+import { Client, OutcomeUnknown, Unreachable } from "airpact";
+
+mock.timers.enable({ apis: ["setTimeout", "Date"] });
+performance.now = () => Date.now();
+
+/** Returns how many simulated milliseconds some work takes. */
+async function simulate(work: Promise<unknown>, stepMs = 5): Promise<number> {
+  const began = Date.now();
+  let done = false;
+  const end = () => (done = true);
+  work.then(end, end);
+  for (;;) {
+    await new Promise(setImmediate);
+    if (done) return work.then(() => Date.now() - began);
+    mock.timers.tick(stepMs);
+  }
+}
+
+const wait = (ms: number, signal?: AbortSignal | null) =>
+  new Promise((resolve, reject) => {
+    const abort = () => reject(new Error("aborted"));
+    signal?.addEventListener("abort", abort);
+    setTimeout(() => resolve(signal?.removeEventListener("abort", abort)), ms);
+  });
+
+const streamOf = (next: () => Promise<string>) =>
+  new Response(new ReadableStream({ pull: async (out) => out.enqueue(new TextEncoder().encode(await next())) }, { highWaterMark: 0 }));
+
+/** A provider whose first node to be called takes `workMs` over each call, and freezes after `afterMs`. */
+function freezing(afterMs: number, roundTripMs: number, workMs: number) {
+  const at = Date.now() + afterMs, paths: string[] = [];
+  let first: string | undefined;
+  const send: typeof fetch = async (url, init) => {
+    const { host, pathname } = new URL(url as string), isFirst = host === (first ??= host);
+    paths.push(pathname);
+    await wait(roundTripMs + (isFirst && pathname !== "/healthz" ? workMs : 0), init?.signal);
+    if (isFirst && Date.now() >= at) await wait(3_600_000, init?.signal);
+    if (pathname !== "/v1/events") return new Response("{}");
+    return streamOf(() => wait(isFirst ? 3_600_000 : 1, init?.signal).then(() => 'event: flight\ndata: {"flags":[]}\n\n'));
+  };
+  return { sky: new Client(["https://a.invalid", "https://b.invalid", "https://c.invalid"], "token", { fetch: send }), paths };
+}
+
+await test("a frozen node is left within a second", async () => {
+  for (let afterMs = 0; afterMs < 2000; afterMs += 70) {
+    const { sky } = freezing(afterMs, 30, 4000), end = () => sky.end("f");
+    assert.ok((await simulate(end().then(end).then(end))) < afterMs + 1000); // Later calls keep away from it.
+    const news = freezing(afterMs, 30, 0).sky.watchFlights();
+    assert.ok((await simulate(news.next())) < afterMs + 1000);
+    await news.return();
+  }
+});
+
+await test("a busy node is not left, however slow the link", async () => {
+  for (const roundTripMs of [1, 200, 1500]) {
+    const { sky, paths } = freezing(3_600_000, roundTripMs, 4000);
+    await simulate(Promise.all(Array.from({ length: 100 }, () => sky.end("f"))));
+    const probes = paths.filter((path) => path === "/healthz").length;
+    assert.equal(paths.length - probes, 100);
+    assert.ok(probes < 60, "the calls share their probes");
+  }
+});
+
+await test("a call that runs out of time says whether it may have landed", async () => {
+  const cases = [["PUT", "ECONNRESET", OutcomeUnknown], ["PUT", "ECONNREFUSED", Unreachable], ["GET", "ECONNRESET", Unreachable]] as const;
+  for (const [method, code, thrown] of cases) {
+    const sky = new Client("https://a.invalid", "token", { fetch: () => Promise.reject(new TypeError("fetch failed", { cause: { code } })) });
+    assert.equal(Math.round((await simulate(assert.rejects(sky.request(method, "/"), thrown))) / 1000), 30);
+  }
+});
+
+await test("a watch renews its subscription, and removes it when it is aborted", async () => {
+  const methods: (string | undefined)[] = [], stop = new AbortController();
+  const send: typeof fetch = (_, init) => {
+    methods.push(init?.method);
+    const heartbeat = () => wait(5000, init?.signal).then(() => ": cursor 1\nid: 1\n\n");
+    return Promise.resolve(init?.method === "GET" ? streamOf(heartbeat) : Response.json({ cursor: "1", reservations: [] }));
+  };
+  const area = new Client("https://a.invalid", "token", { fetch: send }).watch({ polygon: [] }, stop);
+  await area.next();
+  setTimeout(() => stop.abort(new Error("enough")), 3_700_000);
+  await simulate(assert.rejects(area.next(), /enough/), 1000);
+  assert.deepEqual(methods, ["PUT", "POST", "GET", "PUT", "PUT", "PUT", "DELETE"]);
+});
+
+await test("a credential never goes in the clear", () => {
+  for (const urls of ["", "node:7400", "http://node.invalid", "https://a.invalid,http://127.0.0.1.invalid"]) {
+    assert.throws(() => new Client(urls, "token"), TypeError);
+  }
+});
+
+await test("an id stays an id, and a number a number", async () => {
+  const { sky, paths } = freezing(3_600_000, 1, 0);
+  await simulate(assert.rejects(sky.cancel(".."), TypeError));
+  await simulate(assert.rejects(sky.query({ polygon: [], floor_m: NaN }), TypeError));
+  await simulate(sky.cancel("../x?y"));
+  assert.deepEqual(paths, ["/v1/flights/..%2Fx%3Fy"]);
+});
