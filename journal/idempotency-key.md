@@ -40,3 +40,7 @@ The name also covers the query, `If-Match` and the body. People do use an order'
 **Nothing was deleted.** The key costs every write one more trip to its node, with its body, and that is the number that matters most. So the three clients keep a basis and send the three headers, and programs written for 280435f work as they did. Both forms become one `callKey` at the door, and nothing behind it knows which came. The lines that decide whether a request has been decided serve the promises and the clients with no header, such as every F3548 client, and not the headers' spelling.
 
 **What it gives up.** A library that adds a key and repeats it unchanged gets 425 for ever. That is loud, and safe. And every dated try counts as a repeat, so a node that loads a snapshot between the 425 and the next try answers 504 to a call that has never been proposed.
+
+## A trap
+
+A fault run (seed 867105) then reported a flight that was cancelled with no cancellation, just after a node was killed. Go's `net/http` resends any request with this header when a reused connection breaks. That is safe, but the second dial is refused, and the recorder takes a refused dial for a request that was never sent. The run's failure was not reproduced, but the resend was, in `TestAKeyedWriteIsSentOnlyOnceForEachTry`. The rig now spells the header in lower case, which the transport does not notice.

@@ -3,6 +3,7 @@ package apitest
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/airpact/airpact/client"
@@ -29,7 +30,9 @@ func (k keyed) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.Header.Del(header)
 	}
 	key, _ := k.keys.LoadOrStore(name, name)
-	r.Header.Set(client.KeyHeader, key.(string))
+	// If a connection breaks, net/http silently resends a request that has this header in its usual spelling. When
+	// the node has died, its caller then sees only a refused connection, and takes a write that landed as never sent.
+	r.Header[strings.ToLower(client.KeyHeader)] = []string{key.(string)}
 	response, err := k.next.RoundTrip(r)
 	if err == nil && response.StatusCode == http.StatusTooEarly {
 		k.keys.Store(name, response.Header.Get(client.KeyHeader))
