@@ -63,10 +63,30 @@ The sync is nearly all of the cost. Direct writes each wait in turn, whereas one
 
 An idle seat synced 41 times a second for 21 entries, which the second sync accounts for.
 
+## In a pool, and beside other disk work
+
+Every synced append of `airpact bench restart --round-trip 30ms --duration 22s` was timed, with 15 nodes on one disk of a quiet 32-core machine. There were three runs of each build, in turn. All six were void for their tails, since the generator was 2 to 4 ms late at its p99. The median write of a usual second fell from 57 to 62 ms to 54. Times below are in ms.
+
+| Appends | Share | Median | p99 |
+|---|---|---|---|
+| All, with two syncs | | 1.38, 1.28, 1.20 | 3.9, 3.9, 3.1 |
+| **All, with one** | | 0.58, 0.59, 0.57 | 2.7, 2.2, 2.0 |
+| Of those, with none of the work below | 87% | 0.57, 0.58, 0.55 | 2.6, 1.9, 1.8 |
+| While any node saves the index | 2 to 5% | 0.65, 0.72, 0.69 | 2.4, 2.7, 2.6 |
+| While any saves its book | 3 to 4% | 0.71, 0.69, 0.67 | 2.7, 2.6, 2.3 |
+| While any book flushes | 4% | 0.68, 0.68, 0.68 | 4.3, 4.0, 3.2 |
+| While any book compacts | 4% | 0.66, 0.71, 0.68 | 2.6, 3.4, 2.8 |
+| That lay zeros | 0.5% | 1.44, 1.44, 1.39 | 9.5, 3.9, 4.3 |
+| That start a segment | 0.014% | 4.2, 4.3, 4.6 | At most 11 |
+
+Together these add 0.1 to 0.3 ms to an append's p99, so none was changed. Scrubs were running and were not timed apart. The longest appends took 88, 11 and 15 ms, and two of those were beside no such work.
+
 ## What the crash schedules found
 
-One of 5,000 schedules called a plain loss of power damage, and its seed then passed 200 times, each with new salts. The likely cause is older than the copy. A record that is [one bit from its checksum](bug-kb13-flip-passes-for-torn.md) counts as damage. A record of 5 kB has 40,000 bits, so one tear in 100,000 matches one of them by chance. `TestATearThatOneChecksumTakesForAFlippedBitIsCutOff` builds such a tear, and failed.
+One of 5,000 schedules called a plain loss of power damage, and its seed then passed 200 times, each with new salts. The first guess was a rule that is older than the copy: a record that is [one bit from its checksum](bug-kb13-flip-passes-for-torn.md) counts as damage. A record of 5 kB has 40,000 bits, so one tear in 100,000 matches one of them by chance. `TestATearThatOneChecksumTakesForAFlippedBitIsCutOff` builds such a tear, and failed.
 
 Dropping the rule would have left unsynced records unguarded. So a record now has a second checksum, by another polynomial, which must agree about the bit. It costs four bytes.
+
+That hole was real, but the guess was probably wrong: four of the next 5,000 schedules failed. All five records began 56 to 155 bytes before the end of a block. The test's chain hashes are zeros but for one byte, so such a tear can take away exactly one set bit. No checksum tells that from a flip. The spare does, so such a record is now cut off unless the spare vouches for it (`TestATearThatLosesOnlyOneBitIsCutOff`).
 
 `spare_test.go` tries every subset of a sync's sectors unwritten, and each sector stale, zeroed, misplaced, noise or flipped, alone and with harm to its copy. Six changes to the rule were made on purpose, and each failed a test.

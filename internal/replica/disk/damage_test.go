@@ -219,3 +219,16 @@ func TestATearThatOneChecksumTakesForAFlippedBitIsCutOff(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, readAll(t, s), 2)
 }
+
+func TestATearThatLosesOnlyOneBitIsCutOff(t *testing.T) {
+	content := append(make([]byte, 2*sectorBytes), 1)
+	tear := func(record []byte) { record[len(record)-1] = 0 }
+	reopen, _ := lastWritten(t, content, false)
+	s, err := reopen(tear)
+	require.NoError(t, err)
+	require.Len(t, readAll(t, s), 2)
+
+	reopen, _ = lastWritten(t, content, true)
+	_, err = reopen(tear)
+	require.ErrorIs(t, err, ErrCorrupt, "it was confirmed")
+}
