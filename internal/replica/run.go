@@ -78,8 +78,9 @@ type barrier struct {
 	err   error
 }
 
-// prepareAhead is how many entries may be prepared before their turn.
-const prepareAhead = 64
+// prepareAhead is how many entries may be prepared before their turn. Half of them must make
+// several shares, even if all are as small as reports, or a backlog is prepared on one thread.
+const prepareAhead = 256
 
 func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u := &run{
