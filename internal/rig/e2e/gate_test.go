@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -54,8 +55,33 @@ func (p *twoPrograms) roll(program string, nodes ...*pool.Node) {
 	for _, n := range slices.Backward(nodes) {
 		n.Stop()
 		p.start(program, n)
-		requireHealthy(p.t, p.NodesOf(n.Provider)...)
+		p.awaitAgreement(p.NodesOf(n.Provider)...)
 	}
+}
+
+// awaitAgreement waits until each node is ready and has seen every provider sign its state. Two programs
+// that differed would have left an alarm. A slow machine may raise the three that are allowed.
+func (p *twoPrograms) awaitAgreement(nodes ...*pool.Node) {
+	p.t.Helper()
+	for _, n := range nodes {
+		status := awaitNode(p.t, n, "is ready, and agrees with every provider", func(s *client.Status) bool {
+			return s.Ready && s.Index.Waiting+s.Book.Waiting == "" && allAgree(s.Index)
+		})
+		for _, alarm := range slices.Concat(status.Index.Alarms, status.Book.Alarms) {
+			require.Contains(p.t, []string{"censorship", "clock", "disk"}, alarm.Kind, "%s: %s", n.Name, alarm.Message)
+		}
+		p.requireNothingSetAside(n)
+	}
+}
+
+func allAgree(log client.LogStatus) bool {
+	return !slices.ContainsFunc(log.Peers, func(seat client.Peer) bool { return !seat.Agrees })
+}
+
+func (p *twoPrograms) requireNothingSetAside(n *pool.Node) {
+	p.t.Helper()
+	setAside, _ := filepath.Glob(filepath.Join(n.Dir, node.DataDir, "*.damaged*"))
+	require.Empty(p.t, setAside)
 }
 
 // charter runs one of the other program's commands for a node's provider.
@@ -65,6 +91,16 @@ func (p *twoPrograms) charter(at *pool.Node, args ...string) error {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil
+}
+
+// apply applies a gate. For a moment after an upgrade, a rival's seat may still report its sibling's earlier program.
+func (p *twoPrograms) apply(gate string) error {
+	for began := time.Now(); ; {
+		err := p.charter(p.Nodes[0], "apply", gate)
+		if !strings.Contains(fmt.Sprint(err), "would stop nodes") || time.Since(began) > patience {
+			return err
+		}
+	}
 }
 
 // awaitGate waits until each node of a provider says that the gate waits for something.
@@ -123,14 +159,14 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 	for i := 0; i < 9; i += 3 {
 		sign(p.Nodes[i])
 	}
-	require.ErrorContains(t, p.charter(first, "apply", gate), "3 good signatures and needs 4")
+	require.ErrorContains(t, p.apply(gate), "3 good signatures and needs 4")
 
 	t.Log("The fourth upgrades, signs and goes back. One of its nodes then has only what the next release wrote.")
 	p.roll(p.other, fourth...)
 	fourth[2].Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(fourth[2].Dir, node.DataDir)))
 	p.start(p.other, fourth[2])
-	requireHealthy(t, fourth...)
+	p.awaitAgreement(fourth...)
 	sign(fourth[0])
 	require.NoError(t, p.closeRegion())
 	load.awaitMore(t, 20)
@@ -145,7 +181,7 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 	p.awaitVersions(nextVersion-1, nextVersion-1, p.Nodes...)
 	last[1].Stop()
 	applied := make(chan error, 1)
-	go func() { applied <- p.charter(first, "apply", gate) }()
+	go func() { applied <- p.apply(gate) }()
 	for saved, began := filepath.Join(first.Dir, node.CharterFile), time.Now(); len(applied) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {
 		if _, err := os.Stat(saved); err == nil {
 			break
@@ -175,6 +211,18 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 		return strings.HasSuffix(s.Upgrade.Waiting, last[0].Name+", "+last[1].Name+".")
 	})
 
+	eventually(t, "the command line shows it", func() error {
+		shown, _ := exec.CommandContext(patient(t), p.other, "status", "--url", last[2].URL).CombinedOutput() // It fails unless all agree just now.
+		if !regexp.MustCompile(fmt.Sprintf(`(?s)%s +%s +\S+ +%d *\n.*The gate of the book`, last[0].Name, last[0].Provider, nextVersion-1)).Match(shown) {
+			return fmt.Errorf("it shows:\n%s", shown)
+		}
+		return nil
+	})
+	var metrics []byte
+	require.NoError(t, oneTry(t, last[2], "").Do(patient(t), client.Request{Method: http.MethodGet, Path: "/metrics"}, &metrics))
+	require.Contains(t, string(metrics), fmt.Sprint(`airpact_pool_version{log="book"} `, nextVersion-1))
+	require.Regexp(t, fmt.Sprintf(`airpact_node_runs_up_to\{.*peer="%s".*\} %d`, last[0].Name, nextVersion-1), string(metrics))
+
 	t.Log("There is no way back now, and trying costs no data.")
 	first.Stop()
 	p.start(p.this, first)
@@ -187,15 +235,13 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 
 	t.Log("The stragglers upgrade, catch up, and take their book through its gate.")
 	for _, n := range last[:2] {
-		awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool {
-			return !slices.ContainsFunc(s.Book.Peers, func(seat client.Peer) bool { return !seat.Agrees })
-		})
+		awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool { return allAgree(s.Book) })
 		n.Stop()
 		p.start(p.other, n)
 		awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
 	}
 	p.awaitVersions(nextVersion, nextVersion, p.Nodes...)
-	requireHealthy(t, p.Nodes...)
+	p.awaitAgreement(p.Nodes...)
 	load.awaitMore(t, 20)
 	load.judge(t)
 }
@@ -222,8 +268,7 @@ func TestGateThatWasForgottenStopsTheNodeAndKeepsItsData(t *testing.T) {
 		return strings.Contains(s.Index.Waiting, "its data is kept") && strings.Contains(s.Book.Waiting, "its data is kept")
 	})
 	mirror.Stop()
-	setAside, _ := filepath.Glob(filepath.Join(mirror.Dir, node.DataDir, "*.damaged*"))
-	require.Empty(t, setAside)
+	p.requireNothingSetAside(mirror)
 
 	p.start(p.this, mirror)
 	eventually(t, "the node serves again with the pool's program", func() error {
