@@ -52,6 +52,8 @@ A hash of the book's content needs the old value at every put, and a scan at eve
 
 It used to set its data aside and rebuild. If the cause is its program, it would differ again, and answer wrongly for up to a second each time. So it rebuilds only while every node that it has heard of runs its program. That also stops a node with bad memory during an upgrade, which we accept.
 
+A program is known by its release's name and its newest version. The first test gave both builds one name, and the node duly rebuilt, over and over. A hash of the executable would have told them apart, but also two platforms of one release, and such a pool would never rebuild a node.
+
 ## How it is tested
 
 `internal/rig/variant` builds a made-up next release with `-overlay`. A build tag would have left hooks in the released source. The cost is that each edit looks for a line of source, and fails by name if that has gone.

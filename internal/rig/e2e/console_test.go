@@ -142,6 +142,8 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 	b.visit(home.URL)
 	b.sees("#sign-in", "Paste a credential")
 	b.sees("#pool-providers", "agrees")
+	b.sees("#pool-node", "The pool is in version")
+	b.sees("#pool-node", ", up to version")
 	b.set("token", "mistyped")
 	b.click("#sign-in button")
 	b.sees("#sign-in", "the credential is unknown here")

@@ -254,7 +254,7 @@ func (p *twoPrograms) seatOf(nodes []*pool.Node) *pool.Node {
 }
 
 func TestGateThatWasForgottenStopsTheNodeAndKeepsItsData(t *testing.T) {
-	careless := append(variant.Price.Ungated(), variant.Edit{File: "internal/provider/book/gate.go", Old: "h.Write(o.value)", New: ""})
+	careless := append(variant.Price.Ungated(), variant.Renamed, variant.Edit{File: "internal/provider/book/gate.go", Old: "h.Write(o.value)", New: ""})
 	p := startTwoPrograms(t, 3, careless)
 	flight, mirror := file(t, operator(t, p.Describe().Providers[0]), 1), p.Nodes[2]
 	mirror.Stop()

@@ -58,6 +58,9 @@ var (
 	}}
 )
 
+// Renamed names the release. Without it, nodes take both builds for one program.
+var Renamed = Edit{"internal/node/version.go", "func Version() string {", "func Version() string { return \"next\" }\n func _() string {"}
+
 // message inverts a field of every message between replicas. A receiver goes by the message's version, and not by its own.
 var message = []Edit{
 	{"internal/replica/core/exchange_versions.go", "Origin: c.view.Origin}", "Origin: originIn(uint32(c.view.PoolVersion), c.view.Origin)}"},
@@ -85,7 +88,7 @@ func (c Change) Ungated() []Edit { return c.under("true") }
 // NextRelease returns the edits that add NextVersion, with all its changes gated.
 func NextRelease() []Edit {
 	row := fmt.Sprintf("{Index: %d, Standard: %d, Book: %d},", nextFormats.Index, nextFormats.Standard, nextFormats.Book)
-	edits := append([]Edit{{"internal/base/versions/versions.go", "\n}\n\n// Newest", "\n" + row + "\n}\n\n// Newest"}}, message...)
+	edits := append([]Edit{Renamed, {"internal/base/versions/versions.go", "\n}\n\n// Newest", "\n" + row + "\n}\n\n// Newest"}}, message...)
 	for _, c := range []Change{Verdict, Price, Field} {
 		edits = append(edits, c.under(c.Gate)...)
 	}
