@@ -29,6 +29,8 @@ const (
 
 type reviewer struct {
 	stale staleFlights
+	// noneTold is set only while the local book has no record of what was told. It spares every write a read of the book.
+	noneTold atomic.Bool
 	// begun and done name the lineages in which a review of all records was last begun and finished.
 	begun Lineage
 	done  atomic.Pointer[Lineage]
@@ -42,7 +44,14 @@ type reviewer struct {
 func (p *Provider) startReview(ctx context.Context) (stop func()) {
 	r := &p.reviewer
 	r.begun = p.Lineage()
-	stop = p.records.WatchTold(r.stale.add, r.stale.addAll)
+	stop = p.records.WatchTold(func(id index.ID) {
+		r.noneTold.Store(false)
+		r.stale.add(id)
+	}, func() {
+		ids, err := p.records.ToldAfter(index.ID{})
+		r.noneTold.Store(len(ids) == 0 && err == nil)
+		r.stale.addAll()
+	})
 	p.duties.Every(ctx, reviewInterval, func() { p.review(ctx) })
 	p.duties.Every(ctx, sweepInterval, p.dropOldNews)
 	p.duties.Every(ctx, declaredInterval, func() {

@@ -57,6 +57,9 @@ func isUndone(told *records.Told, e *index.Entry) bool {
 // If the local index disagrees with the record, it takes a barrier, and if a fresh index
 // still disagrees, it first records the loss. It changes nothing in the pool.
 func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, error) {
+	if p.reviewer.noneTold.Load() {
+		return nil, nil
+	}
 	for suspect := false; ; suspect = true {
 		lineage := p.Lineage()
 		told, err := p.records.Told(id)
