@@ -43,7 +43,9 @@ type Log interface {
 
 // Network carries position reports between nodes, and may drop them.
 type Network interface {
-	Send(to string, message []byte)
+	// Post queues a message, and Push sends what is queued.
+	Post(to string, message []byte)
+	Push(to string)
 	Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
 }
 
@@ -105,7 +107,7 @@ type Provider struct {
 	book    *book.Book
 	records records.Store
 	steps   *timeline.Steps
-	network Network
+	network *pacedNetwork
 	clock   func() time.Time
 	logger  *slog.Logger
 
@@ -129,7 +131,7 @@ func New(config Config) (*Provider, error) {
 	p := &Provider{
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: secret.New(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
-		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger,
+		steps: config.Steps, network: newPacedNetwork(config.Network), clock: config.Now, logger: config.Logger,
 	}
 	p.News = news.NewRoom(newsSource{p})
 	p.positions.reports = map[index.ID]Position{}

@@ -15,7 +15,7 @@ import (
 )
 
 func TestNoPassThatARevokedCredentialGetsOutlastsItsRevocation(t *testing.T) {
-	effort.EachSeed(t, 40, func(t *testing.T, seed uint64) {
+	effort.EachSeed(t, 60, func(t *testing.T, seed uint64) {
 		inPool(t, twoNodes, func(w world) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			upTo := func(d time.Duration) time.Duration { return time.Duration(1 + random.Int64N(int64(d))) }
@@ -24,7 +24,7 @@ func TestNoPassThatARevokedCredentialGetsOutlastsItsRevocation(t *testing.T) {
 			c, err := far.Authenticate(w.ctx(), token)
 			require.NoError(w, err)
 			request := w.request(0.02)
-			if seed%2 == 0 {
+			if seed%3 != 0 {
 				request = w.moved(w.file(far, c, "f", w.request(0.01)), 0.02)
 			}
 			w.wait(2010 * time.Millisecond)
@@ -35,7 +35,11 @@ func TestNoPassThatARevokedCredentialGetsOutlastsItsRevocation(t *testing.T) {
 			var got *provider.Flight
 			both.Go(func() {
 				guard := far.GuardPass(c, token, "f")
-				got, _, err = far.File(w.ctx(), c, "f", request)
+				if seed%3 == 2 {
+					got, err = far.Activate(w.ctx(), c, "f", "")
+				} else {
+					got, _, err = far.File(w.ctx(), c, "f", request)
+				}
 				if assert.NoError(w, err) {
 					assert.NoError(w, guard.Check(w.ctx(), got, true))
 				}

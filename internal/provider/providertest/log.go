@@ -287,7 +287,9 @@ func (w network) Listen(onMessage func(string, string, []byte), _ func(string), 
 	w.node.receive = onMessage
 }
 
-func (w network) Send(to string, message []byte) {
+func (network) Push(string) {}
+
+func (w network) Post(to string, message []byte) {
 	peer := w.pool.nodes[to]
 	if peer == nil || peer.IndexLog.Available() != nil {
 		return
