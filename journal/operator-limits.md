@@ -1,5 +1,7 @@
 # Limits for each operator
 
+Filings at several nodes are now ordered by holds in the book: see [the rounds in series](rounds-in-series.md).
+
 ## The problem
 
 One operator could book every region for 31 days, and its provider could neither see whose that was nor cancel it. Forty-four bookings in mid-Atlantic used up the provider's quota, and its emergency then got 403.

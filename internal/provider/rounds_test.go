@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -101,6 +103,25 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheRoundsThatASubscriptionWaitsFor(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		r, acme := w.rounds("alpha-2"), provider.Caller{Operator: "acme", Limits: access.DefaultLimits}
+		f := feed.New(feed.Config{Index: r.IndexLog, Book: r.Book, Now: r.Index.Now, Logger: slog.New(slog.DiscardHandler)})
+		w.Cleanup(f.Follow(r.Index))
+		const least = poolRead + bookWrite
+		write := r.SubscriptionWriter(acme, feed.KeysOf("acme"))
+		put := func(lng float64) func() error {
+			return func() error {
+				return errorOf2(f.Put(w.ctx(), write, "acme", "s", w.plan(0, time.Hour, lng), w.start.Add(time.Hour).UnixMicro()))
+			}
+		}
+		w.takes(least, "a new subscription", put(0.01))
+		w.takes(least, "a move", put(0.02))
+		w.takes(least, "a deletion", func() error { return f.Delete(w.ctx(), write, "acme", "s") })
+		w.takes(least, "a new one after a deletion", put(0.01))
+	})
 }
 
 func TestTheRoundsThatAReportWaitsFor(t *testing.T) {
