@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/airpact/airpact/internal/base/cadence"
 )
 
 const (
@@ -50,7 +52,7 @@ func toldLoad(machinePercent func() int) func() int {
 
 func collectEarly() {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for set := 0; ; time.Sleep(heapInterval) {
+	for set := 0; ; time.Sleep(cadence.Near(heapInterval)) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64(), leastLiveBytes)
 		garbage := leastGarbageBytes + (max(live, smallLiveBytes)-smallLiveBytes)/5*2

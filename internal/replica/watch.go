@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/replica/core"
 )
 
@@ -27,7 +28,7 @@ const (
 func (u *run) watchDisk() {
 	var progress uint64
 	var stuck time.Duration
-	for u.pause(watchEvery) {
+	for u.pause(cadence.Near(watchEvery)) {
 		stuck += watchEvery
 		if latest := u.r.diskProgress.Load(); latest != progress || !u.writing.Load() {
 			progress, stuck = latest, 0

@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/airpact/airpact/internal/base/cadence"
 )
 
 // DutyTimeout bounds one step of a background duty.
@@ -17,13 +19,12 @@ type Duties struct{ sync.WaitGroup }
 // Every calls duty at each interval, until ctx ends.
 func (d *Duties) Every(ctx context.Context, interval time.Duration, duty func()) {
 	d.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for {
+		for due := cadence.After(interval); ; {
 			select {
 			case <-ctx.Done():
 				return
-			case <-ticker.C:
+			case <-due:
+				due = cadence.After(interval)
 				duty()
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -96,11 +97,11 @@ func (h *History) Run(ctx context.Context, isCertified func(cursor uint64) bool)
 			s.makeRoom(ctx)
 		}
 	})
-	for tick := time.Tick(signEvery); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-cadence.After(signEvery):
 			h.saveDrafts(h.drafts.all())
 			h.signDrafts(ctx, isCertified)
 		}

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/base/rawtcp"
 )
 
@@ -137,7 +138,7 @@ func (in *inbound) Read(p []byte) (int, error) {
 
 func (in *inbound) arm() {
 	if in.armed.CompareAndSwap(false, true) {
-		in.timer.Reset(beatInterval)
+		in.timer.Reset(cadence.Near(beatInterval))
 	}
 }
 

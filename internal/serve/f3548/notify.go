@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
@@ -76,7 +77,7 @@ func newNotifier(s *Server) *notifier {
 }
 
 func (n *notifier) run(ctx context.Context) {
-	for ; ctx.Err() == nil; attempts.Pause(ctx, dutyInterval) {
+	for ; ctx.Err() == nil; attempts.Pause(ctx, cadence.Near(dutyInterval)) {
 		if n.Notifies() {
 			n.serveDuty(ctx)
 		}
@@ -92,7 +93,7 @@ func (n *notifier) serveDuty(ctx context.Context) {
 	parts.Go(func() { n.listen(ctx, news) })
 	parts.Go(func() {
 		for ctx.Err() == nil && n.Notifies() {
-			attempts.Pause(ctx, dutyInterval)
+			attempts.Pause(ctx, cadence.Near(dutyInterval))
 		}
 		resign()
 	})
@@ -128,7 +129,7 @@ func (n *notifier) listen(ctx context.Context, news chan<- registry.News) {
 			n.count("overflowed")
 		}
 	}
-	for ; ctx.Err() == nil; attempts.Pause(ctx, dutyInterval) {
+	for ; ctx.Err() == nil; attempts.Pause(ctx, cadence.Near(dutyInterval)) {
 		if !n.Registry.HasListener() && n.Log.Barrier(ctx) == nil {
 			n.Registry.Listen(hear)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
@@ -17,7 +18,7 @@ import (
 // Any node does so, and for all providers' subscribers, since USSs too have told them of the undone branch.
 func (s *Server) showForks(ctx context.Context) {
 	var undone []registry.Counts
-	for seen := 0; ctx.Err() == nil; attempts.Pause(ctx, dutyInterval) {
+	for seen := 0; ctx.Err() == nil; attempts.Pause(ctx, cadence.Near(dutyInterval)) {
 		if replaced, undos := s.Registry.TakeReplaced(), s.Undos(); len(replaced) > 0 && undos != seen {
 			undone, seen = append(undone, replaced...), undos
 		}

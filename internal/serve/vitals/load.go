@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/airpact/airpact/internal/base/cadence"
 )
 
 const (
@@ -28,7 +30,7 @@ func (l *Load) Run(ctx context.Context) {
 		return
 	}
 	var busy, all, lastBusy, lastIdle float64
-	for tick := time.Tick(loadInterval); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		stat, err := proc.Stat()
 		if err != nil {
 			return
@@ -42,7 +44,7 @@ func (l *Load) Run(ctx context.Context) {
 		lastBusy, lastIdle = nowBusy, nowIdle
 		select {
 		case <-ctx.Done():
-		case <-tick:
+		case <-cadence.After(loadInterval):
 		}
 	}
 }
