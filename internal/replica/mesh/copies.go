@@ -139,8 +139,8 @@ func (l *link) keepSpare(ctx context.Context, slot *atomic.Pointer[conn]) {
 type sequence struct {
 	mu   sync.Mutex // held while a message is delivered
 	next uint64     // the number of the first message not yet delivered
-	// aheadAt is since when copies have been ahead of the main connection, or zero.
-	aheadAt time.Duration
+	// copyDelay is the delay of the last copy that was delivered, with the difference between the two clocks.
+	copyDelay time.Duration
 
 	// usual is the least delay seen, with the difference between the two clocks.
 	usual, usualAt time.Duration
@@ -171,11 +171,11 @@ func (s *sequence) observe(m label, now time.Duration) {
 	}
 	stalled := delay-s.usual > s.roundTrip && s.roundTrip >= leastCopiedTrip
 	if stalled && !s.stalled {
-		s.onStall(now, s.aheadAt != 0 && s.aheadAt-m.sent-s.usual < s.roundTrip/2)
+		s.onStall(now, m.number < s.next && s.copyDelay-s.usual < s.roundTrip/2)
 	} else if stalled && now-s.stalledAt > fullAfter && s.points > 0 {
 		s.rest(now)
 	}
-	s.stalled, s.aheadAt = stalled, 0
+	s.stalled = stalled
 }
 
 func (s *sequence) onStall(now time.Duration, copyOnTime bool) {
@@ -258,11 +258,12 @@ func (l *link) deliverCopies(c *conn) {
 		return
 	}
 	var number uint64
+	var sent time.Duration
 	var in *inbound
 	_ = l.read(bufio.NewReaderSize(c, bufferBytes), turnBytes, func(channel Channel, message []byte) {
 		if m, ok := readLabel(channel, message); ok {
 			l.mu.Lock()
-			number, in = m.number, l.in
+			number, sent, in = m.number, m.sent, l.in
 			l.mu.Unlock()
 			return
 		}
@@ -274,7 +275,7 @@ func (l *link) deliverCopies(c *conn) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if number == s.next+1 {
-			s.next, s.aheadAt = number, cmp.Or(s.aheadAt, clock())
+			s.next, s.copyDelay = number, clock()-sent
 			l.deliver(channel, message)
 		}
 	})

@@ -83,9 +83,10 @@ func TestCopiesGoOnOnlyWhileTheyComeOnTime(t *testing.T) {
 	stalls := func(seconds int, ahead time.Duration) (secondsCopied int) {
 		for range seconds {
 			if copies(0, 0) {
-				s.aheadAt = now - ahead
+				s.next, s.copyDelay = 1, time.Minute+held-ahead
 			}
 			copies(gap, held)
+			s.next = 0
 			if copies(time.Second-gap, 0) {
 				secondsCopied++
 			}
