@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,16 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// nap is well within the 10 ms to which the runtime itself lets the monitor's naps grow.
-	nap = 4 * time.Millisecond
-	// leastProcessors leaves one free while both logs sync. A goroutine keeps its processor
-	// during a system call, until the monitor takes that away.
-	leastProcessors = 3
-)
+// nap is well within the 10 ms to which the runtime itself lets the monitor's naps grow.
+const nap = 4 * time.Millisecond
 
 // Calm lengthens the monitor's naps, and reports whether it did. It must be the first thing that
 // main does. It does nothing in a program that links cgo, whose threads Go cannot all reach.
+//
+// A goroutine keeps its processor during a system call until the monitor takes that away, so now for the
+// whole of a sync. Calm adds a processor to make up for that. It leaves a process of one processor
+// alone, since both logs can sync at once.
 //
 // A thread may set only its own slack, and the monitor runs no goroutine. So every thread is given
 // the long slack, and then each one that runs goroutines takes its own back. New threads inherit from
@@ -29,10 +27,11 @@ func Calm() bool { return calmWithin(time.Second) }
 
 func calmWithin(patience time.Duration) bool {
 	usual, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-	if err != nil || runtime.GOMAXPROCS(0) < leastProcessors || !setEverySlack(nap) {
+	if err != nil || runtime.GOMAXPROCS(0) == 1 || !setEverySlack(nap) {
 		return false
 	}
 	if setWorkersSlack(time.Duration(usual), patience) {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 		return true
 	}
 	setEverySlack(time.Duration(usual))
@@ -48,7 +47,7 @@ func setEverySlack(slack time.Duration) bool {
 // has for them. It reports whether they reached all threads but one.
 func setWorkersSlack(slack, patience time.Duration) bool {
 	workers := countThreads() + 1
-	defer restoreProcessors(runtime.GOMAXPROCS(workers))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workers))
 	var (
 		seen    sync.Map
 		reached atomic.Int64
@@ -72,14 +71,6 @@ func setWorkersSlack(slack, patience time.Duration) bool {
 	}
 	busy.Wait()
 	return reached.Load() == int64(countThreads()-1)
-}
-
-func restoreProcessors(n int) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.SetDefaultGOMAXPROCS() // It then goes on following a container's limit.
-	} else {
-		runtime.GOMAXPROCS(n)
-	}
 }
 
 // countThreads asks the runtime, which also knows of those that are still starting.

@@ -26,7 +26,7 @@ func slack() int {
 }
 
 func TestMain(m *testing.M) {
-	runtime.GOMAXPROCS(leastProcessors)
+	runtime.GOMAXPROCS(3)
 	usualSlack, calmed = slack(), calmWithin(time.Minute)
 	os.Exit(m.Run())
 }
