@@ -39,8 +39,10 @@ func (l *log) point(index uint64) (ledger.Point, bool) {
 }
 
 func (l *log) has(p ledger.Point) bool {
-	q, ok := l.point(p.Index)
-	return ok && q == p
+	if i := p.Index - l.base.Index - 1; i < uint64(len(l.entries)) { // An earlier index wraps round.
+		return l.entries[i].Point == p
+	}
+	return p.Index == l.base.Index && p == l.base
 }
 
 // covers reports whether this log, up to end, holds every certified entry that a log

@@ -37,6 +37,9 @@ type timing struct {
 	pace, tick time.Duration
 }
 
+// longestTick bounds what a large pool adds to a read, which waits for up to two ticks.
+const longestTick = 7 * time.Millisecond
+
 func newTiming(r *ledger.Roster, measured time.Duration) timing {
 	parties := max(len(r.Parties), 5)
 	return timing{
@@ -44,7 +47,7 @@ func newTiming(r *ledger.Roster, measured time.Duration) timing {
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
 		timeout:   max(250*time.Millisecond, 6*r.RoundTrip, 3*measured),
 		pace:      time.Duration(parties-3) * 250 * time.Microsecond,
-		tick:      time.Duration(parties) * 600 * time.Microsecond,
+		tick:      min(time.Duration(parties)*600*time.Microsecond, longestTick),
 	}
 }
 

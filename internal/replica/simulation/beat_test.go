@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -33,4 +34,18 @@ func TestABusyPoolAnswersReadsWithItsAcknowledgements(t *testing.T) {
 	w.run(time.Second)
 	require.InDelta(t, 480, appends, 40, "one every 2 ms")
 	require.Less(t, messages, appends*11/10, "ticks add hardly any")
+}
+
+func TestReadsStayQuickInAPoolOfFifteen(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	w := newWorld(t, 1, shape{parties: 15, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.startAll()
+	w.requireSeated(30 * time.Second)
+	w.startLoad(time.Millisecond)
+	w.run(200 * time.Millisecond)
+	since := w.now
+	w.run(300 * time.Millisecond)
+	_, reads := w.waitsSince(since)
+	require.Less(t, reads.p99, 46*time.Millisecond)
 }
