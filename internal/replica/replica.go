@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/host"
@@ -41,7 +42,8 @@ type Replica struct {
 	keeping       sync.WaitGroup // the writes of evidence
 }
 
-var started = time.Now()
+// started is one of the moments at which a node's chores run, so that beats fall on those too.
+var started = cadence.Last()
 
 // now is monotonic, so setting the wall clock changes nothing here.
 func now() time.Duration { return core.Epoch + time.Since(started) }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
@@ -105,7 +106,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
-		ChangesRoster: r.cfg.ChangesRoster,
+		ChangesRoster: r.cfg.ChangesRoster, BeatStep: cadence.Step,
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)

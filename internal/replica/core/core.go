@@ -20,6 +20,9 @@ type Config struct {
 	Logger   *slog.Logger
 	// KeepBytes is how much applied log stays in memory for peers that lag.
 	KeepBytes int
+	// BeatStep, if set, moves each beat to the nearest multiple of it. It is at most the shortest heartbeat. Nodes
+	// whose times agree then beat together, so they share read rounds and wake less often. Nothing else depends on that.
+	BeatStep time.Duration
 	// Resume is what the Core before this one left, if it asked to be replaced.
 	Resume *Resume
 	// Blame names a party that an administrator holds to have forked the log, or is empty.
@@ -335,7 +338,7 @@ func assert(holds bool, invariant string) {
 
 // beat does the periodic work.
 func (c *Core) beat() {
-	c.beatAt = c.now + c.timing.heartbeat
+	c.beatAt = (c.now + c.timing.heartbeat).Round(c.BeatStep)
 	c.out.WakeAt = c.beatAt
 	c.peers.stale = true
 	for _, p := range c.peers.list {

@@ -49,3 +49,27 @@ func TestReadsStayQuickInAPoolOfFifteen(t *testing.T) {
 	_, reads := w.waitsSince(since)
 	require.Less(t, reads.p99, 46*time.Millisecond)
 }
+
+func TestAnIdlePoolWhoseNodesBeatTogetherSharesItsRounds(t *testing.T) {
+	t.Parallel()
+	s := five
+	s.beatStep = 50 * time.Millisecond
+	w := newWorld(t, 1, s)
+	for _, n := range w.all {
+		w.run(17 * time.Millisecond)
+		n.start()
+	}
+	w.requireSeated(10 * time.Second)
+	beats := map[time.Duration]bool{}
+	var asked uint64
+	w.followers()[0].says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if ask := env.Status.GetAsk(); asked != 0 && ask > asked {
+			require.Less(t, w.now%s.beatStep, 5*time.Millisecond, "a round begins between beats")
+			beats[w.now/s.beatStep] = true
+		}
+		asked = max(asked, env.Status.GetAsk())
+		return env
+	}
+	w.run(time.Second)
+	require.InDelta(t, 20, len(beats), 1)
+}

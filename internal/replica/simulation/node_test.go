@@ -107,7 +107,7 @@ func (n *node) start() {
 	}
 	boot.View.Position = x.Seq()
 	p.core = core.New(core.Config{
-		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume,
+		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
 		VacateAfter:   w.vacateAfter,
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },

@@ -48,6 +48,8 @@ type shape struct {
 	roundTrip      time.Duration
 	trusted        bool
 	certifiedOnly  bool
+	// beatStep has all nodes beat together, as they do where their clocks agree.
+	beatStep time.Duration
 }
 
 // world is a pool, its network and its clock.
