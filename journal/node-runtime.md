@@ -25,3 +25,18 @@ The limit saved 5% to 14% of the CPU and had the worse p99 in four pairs of five
 The node now starts each collection itself, at 96 MiB of garbage plus four fifths of any live heap past 160 MiB, with the runtime's goal half as far again. [tail-at-scale.md](tail-at-scale.md) has what that did and did not cure. Allowing the whole live heap, and at least 128 MiB, reached 396 MB in a contested cell and 2.83 GB at scale 10, too near both limits.
 
 Four fifths of the whole live heap was also too much: five minutes into a soak, nodes held 341 to 389 MB with 152 live. The runtime keeps memory up to its own goal, and not only up to where collections start.
+
+## The runtime's monitor thread
+
+A profile of 15 nodes at the peak, with the kernel, gave 0.9 of 13.1 cores to Go's monitor thread, which Go's own profiles do not show. It naps for 20 µs for as long as it keeps finding a thread in a system call, and a node always has one in a sync. That was with the timer slack of 300 µs that a local pool gives its nodes.
+
+| Option | Verdict |
+|---|---|
+| Sync by a raw system call, of which the runtime is not told | Not built. Each collection would wait for the disk, and a hung disk would hang the process |
+| Sync through the kernel's asynchronous calls | Not built. Container runtimes forbid io_uring, and either kind would only move the sync's time to threads that the benchmark does not count |
+| A long slack for every thread | Not built. The scheduler sleeps for 3 µs before it steals a goroutine, and that would become milliseconds |
+| **A slack of 4 ms for the monitor alone** | Chosen. The monitor then takes 0.03 cores |
+
+A sync now keeps its processor until it ends. With three processors that cost about 2 ms at the p99, so a node adds one. [cost-of-a-second.md](cost-of-a-second.md) has the runs. A node therefore no longer follows a container's limit if that changes while it runs.
+
+**The wrong guess** was that the monitor made a third of the 83,000 thread switches a second. They fell only to between 73,000 and 79,000. Of those that were then sampled, 37% were waits inside syncs, 39% the scheduler's sleeps and 14% preemptions.
