@@ -17,3 +17,7 @@ The last row is `airpact bench restart --round-trip 30ms --duration 22s` on a qu
 ## Not built
 
 Saving snapshots twice as often would halve the longest replay. But every node would pay for it all the time, and its effect on a clearance's p99 was not measured.
+
+## Built, and not merged
+
+The stored state can name a run of entries whose signatures the node has checked, so that a restart skips them. In three turns, a lone node on four threads replayed 22,037 entries in 1.61, 1.54 and 1.44 s without that, and 1.36, 1.04 and 1.23 with it. Processor time fell from 4.0 s to 3.2. It adds about 55 bytes to each record, and needs a review, since a mistake would let a forged batch count.
