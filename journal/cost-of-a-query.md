@@ -90,3 +90,33 @@ A bare `internal/web` server over TLS, in a process of its own, with four client
 ## Queries with a cursor
 
 `at_least` is met only by a node whose feed holds that very change, by its place and its history. Every other case takes the usual round, which shows at least as much, so there is no new error and no new wait. A node with no majority still refuses, and the credential is still confirmed with the provider's other nodes. It has tests and no benchmark.
+
+## Where a plain query's 175 µs went
+
+A profile of all 15 nodes with the kernel's stacks (`perf record -e cpu-clock -g`), at `bench peak --bare --client plain --round-trip 30ms`, gave 15.8 cores at 73326578. Queries took about 3.5 of them, without their wake-ups. The other 12 were writes, the logs and the scheduler, so no work on queries alone can bring a plain client to etcd's 9 or 10.
+
+**The roofline.** An average answer has 9 kB and 33 volumes. Its 40 to 80 cache misses take 8 µs, and writing its digits about 4. But the kernel took 24 µs for one request's reads and write, over loopback in a virtual machine. So a query in a request of its own has a floor of about 36 µs here, and only shared requests can go below that.
+
+**Everything runs cold.** A node serves 1,300 queries a second on three threads, among 15 processes. Decoding one took 2.1 µs in a loop, and 16 in a node. So what counts is how much code and how many tables a step touches, and a loop's figure misleads. That is why the parser which was turned down above has now been built.
+
+Two pools of three single nodes ran side by side, with 4,000 plain queries and 100 writes a second each, at a load average of 50. These are µs a query, from one profile of 5 s. Each change has its own part of the profile, so each row is its gain alone.
+
+| Step | Before | After | The change |
+|---|---|---|---|
+| The cursor's marks | 13.5 | 0.3 | They are remembered, and the book's watcher overwrites them. Two reads of the book took 21 µs in the pool of 15 |
+| Reading the body | 17 | 8 | The usual query is skimmed without the JSON library. Both figures include the writes' bodies |
+| Encoding | 17.5 | 13 | Coordinates are written from their whole steps, with no float between |
+| Deadlines | 4.5 | 1 | A connection's timers are only ever brought forward |
+| Searching | 28 | 28 | None |
+| All on the connections' goroutines | 189 | 157 | |
+
+The skimmer finds no fault. Whatever it is unsure of goes to the strict decoder, and a test holds the two together after every change of one byte, and every cut or repeat.
+
+| Not built | Why |
+|---|---|
+| Forgetting all marks when any changes | With hundreds of operators, each change of a subscription would send all of them back to the book |
+| Keeping each volume's JSON | It is about 270 bytes where the volume is about 100, so 80 MB more at each node, and five cold lines to read in place of two. It could save at most 9 µs |
+| Skipping the read that finds nothing after each answer | Go's poller forgets an edge at the start of each read, so a request could be left unread |
+| A server of our own in place of fasthttp | Its parsing and headers are about 15 µs. The adapter alone has [given two wrong answers](http-server.md#wrong-guesses) |
+
+What is left is flat: the kernel 22, searching 28, encoding 13, and some forty steps of 1 to 4 µs, each of them cold.
