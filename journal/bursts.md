@@ -1,0 +1,43 @@
+# A burst, and why an overload fed itself
+
+## The problem
+
+When a quarter of all flights changed within 2 s, one run of two collapsed, and a seventh of its requests timed out. And `TestAtThreeTimesItsCapacity…` once failed on a busy machine, with every request after its overload timing out.
+
+`airpact bench burst` is now the first case. The second was not seen again as such. But at 4d23b4b3 that test failed in two runs of two on a busy machine, with 503 and 504 for plans and, in one, for emergencies. The nodes' logs and profiles showed three ways in which being behind put a pool further behind.
+
+## 1. The burst waited inside the log
+
+An operator may have 64 writes in progress for each processor, which is right for a pool that keeps up. Fifteen nodes of three processors then hold 2,880, and every query, report and emergency waits until those are applied. On one core, the leader was deposed for being slow, and the election cost more.
+
+Now a node halves that limit in each 100 ms in which even its quickest write took 50 ms longer than the quickest of the last 15 to 30 s. It gives the places back over 3 s. An operator that holds few notices nothing.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Fewer places, always | A large operator needs them over a long round trip |
+| Go by the mean time of writes | One operator's costly plans would narrow everybody's share |
+| Go by the machine's load | It misses a node that is confined to some cores, and a leader that is busy elsewhere |
+| Two levels, narrow and wide | Each return to wide would let 2,000 writes in at once |
+| A fixed least number of places | A far leader looks like load. At 250 ms a write, 24 places would cut an operator from 300 writes a second to 96. So the least is a rate: 100 writes a second for each processor |
+
+## 2. Refusals stopped being quick
+
+A line that has stood for a second refuses after 100 ms. But a starved node reads its sockets in fits, so refusals emptied the line, and it began afresh with 2 s of patience. All of a client's 1,024 connections then sat in it, and its further requests aged in the client, where no node can refuse them. The logs had `admission_ms` of 2,000 at the very end of an overload. A line now stands until it has refused nobody for a second. An urgent request, which the same 2 s could refuse, now waits until its deadline.
+
+The test, on a machine at load averages of 20 to 45, with both changes together. Each has a simulated test that fails without it.
+
+| | Capacity a second | Plans cleared a second | A 429's p50; p99, ms | An emergency's p50; p99 | 503 and 504 |
+|---|---|---|---|---|---|
+| Before | 646 | 257 | 315; 3,690 | 951; 4,002 | 822 |
+| | 1,398 | 652 | 1,300; 4,760 | 413; 2,711 | 13 |
+| After | 1,456 | 814 | 117; 235 | 67; 244 | 0 |
+| | 1,236 | 880 | 116; 205 | 69; 250 | 0 |
+| | 705 | 504 | 116; 246 | 84; 392 | 0 |
+
+## 3. Huge pages were made at the worst moment
+
+A node moves a heap of over 160 MB to [huge pages](scale-out.md). At the peak it is a little under that, and an overload's connections and requests take it over. So all 15 nodes copied their heaps just then. In one collapsed run of the peak on a busy machine, `madvise` took 3.5 of the nodes' 11.2 cores, and in a burst 0.7 of 20.9. A node now waits 15 s to see whether its heap stays large, and then rests after each page for three times as long as that took. The price is that a large node gets its huge pages later. That was not measured.
+
+## Reports are not shed
+
+A report that would change nothing should be the first to go. But only a fresh copy can say that of a report, and once a node has judged it by one, the answer costs no more than a refusal. Shedding by a stale copy could refuse a report that moves a place. So all reports stay urgent.
