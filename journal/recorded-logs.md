@@ -30,4 +30,8 @@ Our wrong guess was that the tests of costly plans would cover every price. A pr
 
 `internal/rig/recorded/record` repeats the tap in one command, through `-overlay`. It keeps each test's two longest logs, and does not choose by coverage. It makes no log to land between the free work and the most that may be drawn, so lower each price once at the release, and add a test for any that goes unnoticed.
 
+A trial on format 4 kept 464 of 708 logs, in 6.9 MB. We lowered 38 prices by a fifth, one at a time, and those logs noticed 26. They missed `stripWork`, `edgeWork`, `recallWork`, `deepWork`, `rangeWork`, `refillWork`, `hazardWork`, `entryWork`, `placePairWork`, `unpaidByteWork`, `obstacleWork` and `pairWork`. The logs of 280435f notice those in `geo`, since both formats use the same constants. The others may still need a test.
+
+To catch every price, we tried recording each command's `Bill.Work`, which counts even a cheap search. It differed between two replays by one program, 14,472 against 15,536. A search that is made ahead of its turn gives only an upper bound, so it cannot be recorded.
+
 A command in the next format may stay in a log, since it is invalid until a gate. A log that reaches a gate is left out.
