@@ -1756,6 +1756,27 @@ components:
               what: {type: string}
         index: {$ref: "#/components/schemas/LogStatus"}
         book: {$ref: "#/components/schemas/LogStatus"}
+        upgrade: {$ref: "#/components/schemas/Upgrade"}
+    Upgrade:
+      type: object
+      description: The programs in the pool, as this node knows them. A node that has closed its logs leaves it out.
+      additionalProperties: false
+      required: [pool_version, book_version, nodes]
+      properties:
+        pool_version: {type: integer, description: Names the rules and formats in force. Only a gate changes it.}
+        book_version: {type: integer, description: The same for this provider's book.}
+        waiting: {type: string, description: "What the next gate waits for, while an upgrade is under way."}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [node, provider]
+            properties:
+              node: {type: string}
+              provider: {type: string}
+              release: {type: string, description: On its own provider's word. Left out if the node has not been heard of.}
+              runs_up_to: {type: integer, description: The newest pool version that it runs.}
     LogStatus:
       type: object
       additionalProperties: false
