@@ -43,6 +43,8 @@ type LogStatus struct {
 	Certified uint64 `json:"certified"`
 	// Overdue names the providers whose votes a seat has stopped waiting for.
 	Overdue []string `json:"overdue,omitempty"`
+	// Holder says, of a book with three seats, that the pool knows this node to have all its writes.
+	Holder bool `json:"holder,omitempty"`
 	// Waiting says what a node that is not ready is waiting for.
 	Waiting string `json:"waiting,omitempty"`
 	// Peers has one entry for each seat.

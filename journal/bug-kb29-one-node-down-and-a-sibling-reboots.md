@@ -1,6 +1,6 @@
 # Three outages still wait for an administrator
 
-These are open. No fix was built; this is the argument that each must wait under today's budget for disks.
+The book's has since been [ended by a witness](book-witness.md). This is the argument that each must wait with no witness.
 
 **Found by.** A review of outages. A record of requests under faults then showed them on real processes.
 
@@ -10,4 +10,4 @@ It could be avoided if S and R had first vacated D's seat, as the index does, si
 
 **Three seats die together.** They may be the only holders of a `majority` answer, and their mirrors cannot tell. **A seat's machine stays down after a power cut.** It and two restored disks may be the only holders. `absent.pml` shows that loss under `ANY_NODE`. A sibling that witnesses every write would end both, under a smaller budget: see [outages.md](outages.md).
 
-**Tests.** `TestKnownIssueABookStopsIfOneNodeIsDownAndASecondReboots`, `TestKnownIssueThreeDeadSeatsStopThePool` and `TestKnownIssueASeatThatStaysDownAfterAPowerCutStopsThePool`, which are expected to fail.
+**Tests.** `TestABookGoesOnIfOneNodeIsDownAndASecondReboots`, `TestKnownIssueThreeDeadSeatsStopThePool` and `TestKnownIssueASeatThatStaysDownAfterAPowerCutStopsThePool`, which are expected to fail.

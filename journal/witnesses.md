@@ -1,6 +1,6 @@
 # Witnesses for outages: the models
 
-Nothing here is built yet. The models are in `internal/replica/core/model/witness`.
+The book's witness [has been built](book-witness.md), with a simpler recovery than the one below. The models are in `internal/replica/core/model/witness`.
 
 ## The problem
 

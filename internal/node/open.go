@@ -94,11 +94,12 @@ func (n *node) openBook() error {
 	if n.bookCuts, err = access.OpenCuts(n.options.Dir); err != nil {
 		return err
 	}
+	n.witness.Book = n.bookGeneration
 	n.bookLog, err = n.openLog("book", replica.Config{
 		Group: group, Dir: n.path(BookDir), Network: n.bookCuts.Tell(ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration), n.log),
 		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
-		BeforeLoss: n.bookCuts.Note,
-		Contacts:   bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
+		BeforeLoss: n.bookCuts.Note, Witness: &n.witness,
+		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
 	})
 	if err != nil {
 		return err

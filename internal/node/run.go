@@ -98,6 +98,7 @@ type node struct {
 	registry          *registry.Machine // the index, as its log applies it
 	book              *book.Book
 	indexLog, bookLog *replica.Replica
+	witness           replica.Witness
 	feed              *feed.Feed
 	provider          *provider.Provider
 	steps             *timeline.Steps
@@ -221,6 +222,7 @@ func (n *node) work(ctx context.Context) error {
 	n.serveChanges()
 	n.background(n.heedNotices(n.charters.Present))
 	n.background(n.noteFreshCharter)
+	n.background(func(ctx context.Context) { n.witness.Serve(ctx, n.indexLog, n.bookLog) })
 	n.background(n.followCharter)
 	n.background(n.census.Run)
 	n.background(n.feed.Run)

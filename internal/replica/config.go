@@ -103,6 +103,8 @@ type Config struct {
 	Network         Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
+	// Witness, if set, lets a trusted log recover from reboots while one of its nodes is silent.
+	Witness *Witness
 	// TrustDisk is an administrator's word that this disk has lost nothing, so that the node
 	// may vote again without hearing from every other. It holds for one start, and at a disk
 	// that is known to lack entries only with AcceptLoss.

@@ -175,6 +175,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 		u.prepareSoon(slices.Clone(out.Prepare))
 	}
 	u.reads.push(out.Reads...)
+	u.petition(out.Petition)
 	for _, a := range out.Alarms {
 		u.r.report(a)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 // This file lists the calls that go straight to one part. Those that concern several are in core.go.
@@ -75,3 +76,9 @@ func (c *Core) Relieve(node string) { c.seating.askToLeave(node) }
 
 // SetFit says whether this node can do the work that goes with the lead.
 func (c *Core) SetFit(fit bool) { c.election.setFit(fit) }
+
+// Answered reports what the pool held just after a Petition, or nil if that is unknown.
+func (c *Core) Answered(h *wire.Holding) { c.holders.onAnswer(h) }
+
+// ForgetHolders reports that the pool's answers may have been undone.
+func (c *Core) ForgetHolders() { c.holders.forget() }

@@ -16,7 +16,7 @@ package core
 // So has one that changes the roster (seat_departed.go, commit_forfeit.go).
 //
 // A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
-// two rivals, for either. In a trusted log a majority certifies. Where there is one seat, an
+// two rivals, for either. In a trusted log a majority certifies, once the holders are among it (holders.go). Where there is one seat, an
 // entry is not applied before a second disk has it (commit_copies.go).
 //
 // Invariants:
@@ -143,7 +143,7 @@ func (cm *commitRule) countAcknowledgements() {
 		return
 	}
 	if cm.Notary.Trusted {
-		cm.certifyTo(held)
+		cm.certifyTo(cm.holders.confirmed(held))
 		return
 	}
 	cm.certifyTo(min(limit, cm.certifiable()))
@@ -271,8 +271,12 @@ func (cm *commitRule) commitTo(index uint64) {
 	}
 	cm.release()
 	cm.catchUp.advanced()
+	decides := cm.holders.decides()
 	for _, p := range cm.peers.list {
 		cm.catchUp.hurryAwaited(p)
+		if decides && cm.alive(p) {
+			p.owe(atOnce)
+		}
 		if p.status.GetWitness() && p.party == cm.peers.party {
 			p.owe(eventually)
 		} else if p.status.GetWitness() {

@@ -37,6 +37,8 @@ type Config struct {
 	VacateAfter time.Duration
 	// ChangesRoster reports whether applying a command could change the roster. It may be nil (seat_departed.go).
 	ChangesRoster func(command []byte) bool
+	// Witnessed says that this is a trusted log whose caller takes each Output.Petition to the pool.
+	Witnessed bool
 }
 
 // Boot is what a node finds on its disk.
@@ -77,6 +79,7 @@ type Core struct {
 	reads    reads
 	catchUp  catchUp
 	seating  seating
+	holders  holders
 
 	alarms    []Alarm
 	haltedFor string        // why this Core takes no more part; empty while it does
@@ -112,6 +115,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.reads.start()
 	c.catchUp.start()
 	c.seating.start(state)
+	c.holders.start(boot)
 	c.rosterChanged()
 	c.seating.loadNotices(state)
 	if !c.seating.checkOrigin(state) {
@@ -130,6 +134,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 func (c *Core) joinParts() {
 	c.order, c.commits, c.election = ordering{Core: c}, commitRule{Core: c}, election{Core: c}
 	c.reads, c.catchUp, c.seating = reads{Core: c}, catchUp{Core: c}, seating{Core: c}
+	c.holders = holders{Core: c}
 }
 
 // At sets the time for the calls that follow. It must not go backwards.
@@ -175,7 +180,9 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	}
 	c.seating.keepTenure(p, env.Tenure)
 	for _, m := range env.Raft {
-		c.order.onRaft(p, m)
+		if !c.holders.back.unchecked {
+			c.order.onRaft(p, m)
+		}
 	}
 	for _, data := range env.Proposals {
 		if fitBatch(data) {
@@ -295,6 +302,7 @@ func (c *Core) Flush() *Output {
 		c.chooseContacts()
 	}
 	c.releaseWithheld()
+	c.holders.advance()
 	c.commits.advanceCommit()
 	c.commits.advanceCopies()
 	c.seating.advanceNotices()
@@ -327,6 +335,7 @@ func (c *Core) checkInvariants() {
 	c.reads.checkInvariants()
 	c.catchUp.checkInvariants()
 	c.seating.checkInvariants()
+	c.holders.checkInvariants()
 }
 
 // assert stops the process when an invariant is broken, since a wrong answer is worse than none.
@@ -351,6 +360,7 @@ func (c *Core) beat() {
 	c.beatLinks()
 	c.beatTiming()
 	c.reads.beat()
+	c.holders.beat()
 	c.election.beat()
 	c.seating.beat()
 	c.order.beat()

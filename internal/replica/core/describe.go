@@ -23,6 +23,7 @@ func (c *Core) Status() Status {
 	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Outdated = c.outdated
+	s.Holder = c.Witnessed && c.holders.named()
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
@@ -101,12 +102,16 @@ func (c *Core) waiting() string {
 		return "another node of its provider, as witness to its return"
 	case c.seating.recovery.after != 0 && c.election.leaderAlive():
 		return "a new member id, because this disk may have lost writes"
+	case len(silent) > 0 && c.holders.areAllSilent():
+		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes, and the pool names no other holder"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes" + c.seating.whyNotWithout()
 	case c.seating.recovery.lacks != "":
 		return c.seating.recovery.lacks
 	case c.seating.giving.state == noticeAsked && !c.reads.served() && len(c.seating.mirrors(false)) > 0 && c.reads.isHeard():
 		return "a fourth provider or " + strings.Join(c.seating.mirrors(false), ", ") + ", to witness that this seat counts toward a bare majority"
+	case c.holders.waiting() != "":
+		return c.holders.waiting()
 	case c.commits.awaitsCopy():
 		return "another node, to keep a second copy of the log"
 	case c.view.Roster.CertifiedOnly && !c.reads.served() && c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p)) }) == 1:

@@ -2,7 +2,7 @@
 // goroutines. The caller reports events, then calls Flush and carries out its Output. Package
 // replica follows a clearance and a read through these files, so start there.
 //
-// etcd's Raft library elects a leader and carries its entries (library.go). Six parts stand
+// etcd's Raft library elects a leader and carries its entries (library.go). Seven parts stand
 // around it. Each is a type, whose files share a prefix. The first file says how the part
 // works and states its invariants, and every Flush asserts those that one node can check.
 //
@@ -12,6 +12,7 @@
 //	read.go      how a node proves that it has all that was acknowledged
 //	catchup.go   how a node that is behind, or on a branch that lost, gets the log
 //	seat.go      which node votes for a party, and when it may do so after a restart
+//	holders.go   how a book goes on without one node, with the pool as its witness
 //
 // Every part may read all of the Core, but changes only its own state and what the Core
 // itself holds for all of them: the log, the disk's writes, the term and the peers.
@@ -39,5 +40,7 @@
 //	branch         one of two logs that a lying leader has made differ; also called a history
 //	proved disk    one that is shown to have lost nothing since the node last ran
 //	floor          a point that a seat's log must reach before the seat counts again
+//	holder         of a book: a node that the pool names as having every committed entry
+//	era            a range of a book's terms, which the pool opens for a recovery
 //	beat, tick     the timers for upkeep (50 ms or more), and for messages that can wait (3 ms or more)
 package core

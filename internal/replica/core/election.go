@@ -128,8 +128,11 @@ func (el *election) leaderAlive() bool {
 // leaderIsStuck reports whether entries have long been held and not committed. A majority can keep
 // a leader in place and yet commit nothing, as when a move needs a seat that has no id.
 func (el *election) leaderIsStuck() bool {
+	if el.Notary.Trusted {
+		return el.holders.stuck()
+	}
 	waited := el.now-max(el.provedAt, el.catchUp.advancedAt) > max(3*time.Second, 8*el.patientTimeout())
-	return waited && !el.Notary.Trusted && !el.catchUp.fetching && !el.backlogged() &&
+	return waited && !el.catchUp.fetching && !el.backlogged() &&
 		slices.ContainsFunc(el.peers.contacts, func(p *peer) bool { return p.held.Index > el.commit && p.commit.Index <= el.commit })
 }
 
@@ -373,7 +376,7 @@ func (el *election) watchCommits() {
 	if el.leader == nil {
 		return
 	}
-	committed := el.commit >= el.awaited || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
+	committed := el.commit >= el.awaited || el.holders.delays(el.awaited) || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
 		return p.commit.Index >= el.awaited && p.party != el.leader.party
 	})
 	if !committed && el.counts() && el.led() && !el.diskStalled() && !el.backlogged() {

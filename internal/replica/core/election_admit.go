@@ -17,6 +17,14 @@ import (
 // can use the terms up. A larger gap is crossed in several steps.
 const maxTermJump = 1024 * ledger.TermStep
 
+// stepToward returns how near to a term one peer's word may take this node. A book's nodes may be an era apart.
+func (el *election) stepToward(term uint64) uint64 {
+	if el.Notary.Trusted {
+		return term
+	}
+	return min(term, el.term+maxTermJump)
+}
+
 // maxPromiseLead bounds how far past the terms that other seats know of a seat may promise. A
 // recovery skips that far, and so voids what its seat has promised to a liar and forgotten.
 const maxPromiseLead = 16 * ledger.TermStep
@@ -92,8 +100,8 @@ func (el *election) admitTerm(p *peer, term uint64) bool {
 	if !el.mayRaise(p, &p.limits.raisedAt) {
 		return false
 	}
-	if term > el.term+maxTermJump {
-		el.raiseTerm(el.term + maxTermJump)
+	if near := el.stepToward(term); near < term {
+		el.raiseTerm(near)
 		return false
 	}
 	return true

@@ -5,7 +5,6 @@ package core
 // Acknowledgements, heartbeats and the questions and answers of read rounds are all fields of it.
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,35 +34,13 @@ const longestMirrorTick = 5 * time.Millisecond
 func (p *peer) owe(u urgency) { p.owed = max(p.owed, u) }
 
 // urgencyOf says how soon one of the library's messages must go.
-func (c *Core) urgencyOf(p *peer, m *raftpb.Message) urgency {
+func (c *Core) urgencyOf(m *raftpb.Message) urgency {
 	switch kind := m.GetType(); {
 	case m.GetReject() || c.seatsMoving():
 	case kind == raftpb.MsgAppResp: // Seats count acknowledgements for themselves.
 		return eventually
-	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !c.library.probing && c.spares(p, m.Entries):
-		return eventually
 	}
 	return atOnce
-}
-
-// spares reports whether a book's leader can commit entries without one of its two
-// followers, which then syncs them later and many at a time. The leader and the
-// proposer are a majority; for its own batches it needs the follower that holds more.
-func (c *Core) spares(p *peer, entries []*raftpb.Entry) bool {
-	seats := c.view.Seats.Current
-	i := slices.IndexFunc(seats, func(s ledger.Seat) bool { return s.Node != p.name && s.Member != c.member })
-	if !c.Notary.Trusted || len(seats) != 3 || i < 0 {
-		return false
-	}
-	other := c.voter(seats[i])
-	if other == nil || !c.alive(other) {
-		return false
-	}
-	ahead := other.acks.latest.Index > p.acks.latest.Index || other.acks.latest.Index == p.acks.latest.Index && other.name < p.name
-	return !slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
-		sender := c.peers.byName[string(senderOf(e.Data))]
-		return sender == nil && !ahead || sender != nil && sender.party != other.party
-	})
 }
 
 // envelope returns the message being put together for a peer, with room for
@@ -204,6 +181,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.seating.describeRecovery(p, s)
 	c.seating.describeFarewell(p, s)
 	c.seating.describeNotice(p, s)
+	c.holders.describe(p, s)
 	return s
 }
 

@@ -267,7 +267,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		w.Head = c.order.headAt(w.Entries[n-1].Index)
 	}
 	env := c.draft(p, w.SizeVT())
-	owed := c.urgencyOf(p, m)
+	owed := c.urgencyOf(m)
 	if n := len(env.Raft) - 1; owed != atOnce && m.GetType() == raftpb.MsgAppResp && n >= 0 && env.Raft[n].Type == w.Type && env.Raft[n].Term == w.Term && env.Raft[n].From == w.From && env.Raft[n].Index <= w.Index && !env.Raft[n].Reject {
 		env.Raft = env.Raft[:n] // the later acknowledgement says it all
 	}

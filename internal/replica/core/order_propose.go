@@ -68,6 +68,8 @@ func (od *ordering) submit(data []byte, class Class, ticket any) error {
 	switch {
 	case !useful, od.catchUp.fetching: // A snapshot may put the machine on another branch than the log.
 		return ErrNoMajority
+	case od.holders.blocked():
+		return ErrNoMajority
 	case p.count >= share*maxWaitingCommands, p.bytes+len(data) > share*maxWaitingBytes, len(data) > MaxCommandBytes:
 		return ErrOverloaded
 	}

@@ -20,6 +20,8 @@ type Output struct {
 	// Cosigned, if set, is a checkpoint of this node's that a majority signed.
 	Cosigned *wire.Certificate
 	Alarms   []Alarm
+	// Petition, if set, is for the pool's log. Report its end with Answered.
+	Petition *wire.Petition
 	// Resume, if set, asks to drop this Core and its machine, and start another with it.
 	Resume *Resume
 	// Undone says that the machine's uncertified states may belong to a lineage that has ended.

@@ -15,8 +15,8 @@ import (
 
 // A part's own methods name its fields directly. Anyone else has to go through the Core's field for that part.
 func TestOnlyAPartChangesItsOwnState(t *testing.T) {
-	others := regexp.MustCompile(`^\w+\.(order|commits|election|reads|catchUp|seating)\.`)
-	commitPoints := regexp.MustCompile(`^(c|od|el|rd|cu|st)\.(commit|certified)$`)
+	others := regexp.MustCompile(`^\w+\.(order|commits|election|reads|catchUp|seating|holders)\.`)
+	commitPoints := regexp.MustCompile(`^(c|od|el|rd|cu|st|hd)\.(commit|certified)$`)
 	files, err := filepath.Glob("*.go")
 	require.NoError(t, err)
 	positions := token.NewFileSet()

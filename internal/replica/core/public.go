@@ -47,6 +47,8 @@ type Status struct {
 	Uncopied bool
 	// Outdated says that it has stopped at a gate, for lack of a newer program.
 	Outdated bool
+	// Holder says that the pool names this node of a book, so that a sibling can recover from it alone.
+	Holder bool
 	// MemoryBytes is the size of the part of the log that is in memory.
 	MemoryBytes int
 	Applied     uint64

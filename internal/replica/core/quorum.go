@@ -29,6 +29,9 @@ func (c *Core) usurps(p *peer, speaksFor func(ledger.Seat) bool) bool {
 
 // counts reports whether this node counts toward quorums.
 func (c *Core) counts() bool {
+	if c.holders.back.unchecked {
+		return false
+	}
 	return c.member != 0 && c.view.Seats.Has(c.member) && !c.writer.held.Before(c.seating.recovery.floor)
 }
 

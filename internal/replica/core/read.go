@@ -277,6 +277,9 @@ func (rd *reads) cover(a *answers) uint64 {
 			a.covered = max(a.covered, a.open[n].round)
 		}
 	}
+	for ; n < len(a.open) && rd.holders.changesNothing(a.open[n].held); n++ {
+		a.covered = max(a.covered, a.open[n].round)
+	}
 	a.open = slices.Delete(a.open, 0, n)
 	return a.covered
 }

@@ -26,7 +26,7 @@ func (rd *reads) roundDue() time.Duration {
 func (rd *reads) partnerIsLate() bool { return rd.narrow && rd.proved < rd.round }
 
 // partner returns the one peer to ask in the round that is about to begin, or nil for all.
-// A follower asks the leader, whose answer brings any entries that it has held back.
+// A follower asks the leader, whose answer says what is committed.
 func (rd *reads) partner() (partner *peer) {
 	prompt := rd.proved == rd.round || rd.now-rd.provedAt < rd.timing.tick
 	if !rd.Notary.Trusted || !prompt || !rd.counts() || len(rd.view.Seats.Current) != 3 || rd.seatsMoving() {

@@ -5,7 +5,8 @@ package core
 // Invariants:
 //
 //   - An empty disk founds nothing. A log with no entries gets its first leader only
-//     if every first seat holds a genesis record, and no listed node holds an entry.
+//     if every first seat holds a genesis record, and no listed node holds an entry. A book
+//     may lack one record, on the pool's word (holders_return.go).
 //   - A genesis record is written once, from outside, and a node's first entry
 //     replaces it in the same write. So a node that shows one has never held an entry.
 //   - A node works only with the peers, and the disk, of its own founding.
@@ -68,7 +69,7 @@ func (st *seating) lacksHistory(floor ledger.Point) string {
 			empty = append(empty, seat.Node)
 		}
 	}
-	if len(empty) == 0 {
+	if len(empty) == 0 || st.holders.mayFound(len(empty)) {
 		return ""
 	}
 	return "a copy of the log: no node holds one, and " + strings.Join(empty, ", ") + " cannot found it, having no genesis record"

@@ -15,7 +15,9 @@ func (st *seating) leave() {
 	if len(st.view.Seats.Current) > 1 {
 		st.election.resign("the node is stopping")
 	}
-	st.oweEveryone()
+	for _, p := range st.peers.list {
+		p.owe(atOnce) // It may be gone by the next tick, and a book's leader would then wait for it.
+	}
 }
 
 func (st *seating) hasLeft() bool {

@@ -16,7 +16,7 @@ import (
 // It may have forgotten votes and acknowledgements. Each of those that mattered
 // is on a majority of seats' disks, and only a minority are damaged. Its own disk
 // may be too old to say who the seats are, so it hears from every listed node, but
-// for those that seat_absent.go spares:
+// for those that seat_absent.go or holders_return.go spares:
 //
 //  1. It asks each for its term, and picks a target term above them all, and above any that it may have promised.
 //  2. Each moves to that term, which voids anything still under way from older
@@ -130,7 +130,7 @@ func (st *seating) advanceRecovery() {
 	for _, p := range st.peers.list {
 		add([]string{p.name})
 	}
-	term, lowest, floor, complete := max(st.term, st.tenures.since), r.target, st.log.last(), true
+	term, lowest, floor, complete := max(st.term, st.tenures.since, st.holders.back.era.GetTerm()), r.target, st.log.last(), true
 	var silent []string
 	var moves []*wire.Doubt
 	for i := 0; i < len(r.asking); i++ {
@@ -158,7 +158,7 @@ func (st *seating) advanceRecovery() {
 	}
 	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && (st.TrustDisk || st.mayGoWithout(silent, seated) || st.nothingIsHidden(silent))
+		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && st.spares(silent, seated, floor)
 	}
 	if complete {
 		r.lacks = st.lacksHistory(floor)
@@ -192,6 +192,17 @@ func (st *seating) advanceRecovery() {
 	}
 }
 
+// spares reports whether a recovery may end without the silent nodes.
+func (st *seating) spares(silent, seated []string, floor ledger.Point) bool {
+	if st.Witnessed {
+		return st.holders.vouch(silent, floor)
+	}
+	return st.TrustDisk || st.mayGoWithout(silent, seated) || st.nothingIsHidden(silent)
+}
+
+// chooseTargetAgain runs when the pool has opened an era, which the target must be in.
+func (st *seating) chooseTargetAgain() { st.recovery.target = 0 }
+
 // movesToDoubt lists the moves, known to a peer, that this seat may have dropped and forgotten. One that it holds it would doubt as it dropped it.
 func (st *seating) movesToDoubt(p *peer) []*wire.Doubt {
 	moves := p.status.Doubts
@@ -215,7 +226,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 // onRecoveryStatus moves to a recovering peer's target term, unless that would depose a working leader.
 func (st *seating) onRecoveryStatus(p *peer) {
 	if target := p.status.TargetTerm; target > st.term && (!st.election.led() || st.election.leaderIsStuck()) && st.election.mayRaise(p, &p.limits.targetAt) {
-		st.raiseTerm(min(target, st.term+maxTermJump))
+		st.raiseTerm(st.election.stepToward(target))
 	}
 	if p.status.TargetTerm > st.writer.heldTerm && st.term >= p.status.TargetTerm && len(st.writer.pending) == 0 {
 		st.write(Write{Sync: true}) // a mirror reaches terms without syncing

@@ -138,6 +138,10 @@ func (c *Core) acknowledge(after uint64) {
 		switch {
 		case p.status.GetMember() != 0 && (p.limits.lastBatch > after || c.seatsMoving()):
 			p.owe(atOnce)
+		case c.Witnessed && p.status.GetDecides():
+			p.owe(atOnce)
+		case c.Witnessed && p.status.GetMember() != 0:
+			p.owe(soon) // It commits nothing without this node.
 		case p.status.GetMember() != 0 && c.now-p.questionAt < 3*c.timing.tick:
 			p.owe(soon) // Another seat's answer to its round may name these entries.
 		case p.status.GetMember() != 0:

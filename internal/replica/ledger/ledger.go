@@ -37,7 +37,8 @@ type Ledger struct {
 	seats       *Seats
 	// sessionsMu is held while sessions changes, and while another goroutine reads it.
 	sessionsMu sync.RWMutex
-	sessions   map[string]uint64 // the number of each node's last applied batch
+	sessions   map[string]uint64        // the number of each node's last applied batch
+	holdings   map[string]*wire.Holding // by party (witness.go); each is immutable
 }
 
 // View is what the protocol needs to know of the applied state.
@@ -94,7 +95,7 @@ type Cost struct {
 // New resets the machine and starts before the first entry.
 func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
-	l := &Ledger{notary: notary, machine: machine, gate: GateOf(machine), rosterOf: roster, sessions: map[string]uint64{}}
+	l := &Ledger{notary: notary, machine: machine, gate: GateOf(machine), rosterOf: roster, sessions: map[string]uint64{}, holdings: map[string]*wire.Holding{}}
 	l.weigher, _ = machine.(Weigher)
 	l.roster.Store(roster())
 	l.origin = Origin(notary.Group, roster())
@@ -159,7 +160,7 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	p.commands = make([]any, len(b.Commands))
 	for i, command := range b.Commands {
 		if !e.Void {
-			p.commands[i] = l.machine.Prepare(p.party, command)
+			p.commands[i] = l.prepareCommand(p.party, command)
 		}
 	}
 	return p
@@ -205,6 +206,7 @@ const (
 func (l *Ledger) updateRoster() {
 	if old := l.roster.Swap(l.rosterOf()); old != l.roster.Load() {
 		l.former = slices.Concat(l.former[max(0, len(l.former)+1-keptRosters):], []*Roster{old})
+		l.forgetRemovedBooks()
 	}
 }
 
@@ -246,7 +248,7 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 			p.commands[i] = ErrVoid
 			continue
 		}
-		p.commands[i] = l.machine.Apply(p.party, command)
+		p.commands[i] = l.applyCommand(p.party, command)
 		if l.gate.Outdated() != nil {
 			return
 		}
@@ -264,7 +266,9 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 
 func (l *Ledger) work(commands ...any) (work time.Duration) {
 	for _, prepared := range commands {
-		if l.weigher != nil && prepared != nil {
+		if _, isPetition := prepared.(petition); isPetition {
+			work += petitionWork
+		} else if l.weigher != nil && prepared != nil {
 			work += l.weigher.Work(prepared)
 		}
 	}

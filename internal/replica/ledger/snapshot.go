@@ -35,6 +35,7 @@ func (l *Ledger) State() *wire.Ledger {
 	for _, node := range slices.Sorted(maps.Keys(l.sessions)) {
 		w.Sessions = append(w.Sessions, &wire.Session{Node: node, Seq: l.sessions[node]})
 	}
+	w.Holdings = l.sortedHoldings()
 	return w
 }
 
@@ -79,6 +80,7 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 		l.sessions[s.GetNode()] = s.GetSeq()
 	}
 	l.sessionsMu.Unlock()
+	l.restoreHoldings(state.Holdings)
 	l.updateRoster()
 	if len(l.former) > 0 {
 		l.unsure = unsureCheckpoints

@@ -11,6 +11,7 @@ func (l *Ledger) Succeed() *wire.Snapshot {
 	state := l.machine.Hash()
 	l.applied = NewEntry(l.applied, l.applied.Term+1, KindPayload, state[:]).Point
 	l.recent, l.signedTerms = nil, 0
+	clear(l.holdings) // The lost end of the log may have named other holders.
 	l.setSeats(firstSeats(l.roster.Load()))
 	l.seats.At = l.applied.Index
 	return &wire.Snapshot{Version: uint32(l.gate.PoolVersion()), Certificate: l.statement(), Ledger: l.State()}

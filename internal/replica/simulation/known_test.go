@@ -133,17 +133,6 @@ func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 	known.Issue(t, w.serves(rest[3]), "12 nodes of 15 wait for %s", rest[3].status().Waiting)
 }
 
-func TestKnownIssueABookStopsIfOneNodeIsDownAndASecondReboots(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
-	leader, rest := w.leader(), w.followers()
-	rest[0].crash(true)
-	w.run(longSilence)
-	require.True(t, w.serves(leader))
-	rest[1].crash(true)
-	rest[1].start()
-	known.Issue(t, w.serves(leader), "two nodes of three wait for %s", rest[1].status().Waiting)
-}
-
 // A node that has saved its own removal refuses to start, and the others have yet to learn of it.
 func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	w := newPool(t, 1, five)

@@ -107,7 +107,7 @@ func (n *node) start() {
 	}
 	boot.View.Position = x.Seq()
 	p.core = core.New(core.Config{
-		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep,
+		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep, Witnessed: w.trusted,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
 		VacateAfter:   w.vacateAfter,
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },
@@ -115,6 +115,9 @@ func (n *node) start() {
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil
 	n.do(func(*core.Core) {})
 	n.later(time.Second, n.survey)
+	if w.trusted {
+		n.later(time.Second, n.watchPool)
+	}
 }
 
 // crash stops the process. With a power loss, unsynced writes and the mark go too.
@@ -187,6 +190,7 @@ func (n *node) do(event func(*core.Core)) {
 	}
 	n.queueWrites(out.Writes)
 	n.queueTasks(out)
+	n.petition(out.Petition)
 	for _, r := range out.Reads {
 		n.later(w.upTo(time.Millisecond), func() {
 			entries := p.host.Read(r)

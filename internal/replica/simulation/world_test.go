@@ -81,6 +81,7 @@ type world struct {
 	origin   uint64
 	judge    judge
 	verdicts verdicts
+	witness  witness
 }
 
 func newWorld(t *testing.T, seed uint64, s shape) *world {

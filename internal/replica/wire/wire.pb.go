@@ -369,6 +369,10 @@ type Status struct {
 	CertifiedTerm     uint64                 `protobuf:"varint,66,opt,name=certified_term,json=certifiedTerm,proto3" json:"certified_term,omitempty"`             // of the certified entry, or zero if the sender cannot tell
 	Disowns           *Point                 `protobuf:"bytes,67,opt,name=disowns,proto3" json:"disowns,omitempty"`                                               // the receiver's certified term and index, which the sender's certified log lacks
 	Unfit             bool                   `protobuf:"varint,68,opt,name=unfit,proto3" json:"unfit,omitempty"`                                                  // the sender cannot do the work that goes with the lead
+	Decides           bool                   `protobuf:"varint,120,opt,name=decides,proto3" json:"decides,omitempty"`                                             // the sender leads a book, and commits what the others cannot
+	Names             bool                   `protobuf:"varint,121,opt,name=names,proto3" json:"names,omitempty"`                                                 // it has had the pool name the receiver as a holder
+	Blocked           bool                   `protobuf:"varint,122,opt,name=blocked,proto3" json:"blocked,omitempty"`                                             // it lacks both a holder and the pool
+	Lacking           bool                   `protobuf:"varint,123,opt,name=lacking,proto3" json:"lacking,omitempty"`                                             // the sender's disk is known to have lost entries
 	SyncedTenure      uint64                 `protobuf:"varint,80,opt,name=synced_tenure,json=syncedTenure,proto3" json:"synced_tenure,omitempty"`                // for a recovering receiver: the term of its tenure, as the sender has synced it
 	CertifiedOpening  uint64                 `protobuf:"fixed64,81,opt,name=certified_opening,json=certifiedOpening,proto3" json:"certified_opening,omitempty"`   // from the chain of certified_term's first entry, or zero if the sender cannot tell
 	DisownsOpening    uint64                 `protobuf:"fixed64,82,opt,name=disowns_opening,json=disownsOpening,proto3" json:"disowns_opening,omitempty"`         // the receiver's certified_opening that goes with disowns
@@ -763,6 +767,34 @@ func (x *Status) GetUnfit() bool {
 	return false
 }
 
+func (x *Status) GetDecides() bool {
+	if x != nil {
+		return x.Decides
+	}
+	return false
+}
+
+func (x *Status) GetNames() bool {
+	if x != nil {
+		return x.Names
+	}
+	return false
+}
+
+func (x *Status) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *Status) GetLacking() bool {
+	if x != nil {
+		return x.Lacking
+	}
+	return false
+}
+
 func (x *Status) GetSyncedTenure() uint64 {
 	if x != nil {
 		return x.SyncedTenure
@@ -935,6 +967,228 @@ func (x *Notice) GetNotice() uint64 {
 	return 0
 }
 
+// Petition is a book's request to the pool, its witness. With no serial and no recovers, it only asks.
+type Petition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Book          uint64                 `protobuf:"varint,1,opt,name=book,proto3" json:"book,omitempty"`               // its generation
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`               // the sender's
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`           // orders one leader's choices of holders
+	Holders       []uint64               `protobuf:"fixed64,4,rep,packed,name=holders,proto3" json:"holders,omitempty"` // hashes of nodes' names
+	Recovers      uint64                 `protobuf:"fixed64,5,opt,name=recovers,proto3" json:"recovers,omitempty"`      // the sender, if it wants a new era
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Petition) Reset() {
+	*x = Petition{}
+	mi := &file_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Petition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Petition) ProtoMessage() {}
+
+func (x *Petition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Petition.ProtoReflect.Descriptor instead.
+func (*Petition) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Petition) GetBook() uint64 {
+	if x != nil {
+		return x.Book
+	}
+	return 0
+}
+
+func (x *Petition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Petition) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Petition) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Petition) GetRecovers() uint64 {
+	if x != nil {
+		return x.Recovers
+	}
+	return 0
+}
+
+// Holding is what the pool keeps for one party's book.
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Book          uint64                 `protobuf:"varint,2,opt,name=book,proto3" json:"book,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"` // no leader of an earlier term may name holders
+	Serial        uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Led           uint64                 `protobuf:"varint,5,opt,name=led,proto3" json:"led,omitempty"` // the term in which the holders were named
+	Holders       []uint64               `protobuf:"fixed64,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	Recoveries    []*Recovery            `protobuf:"bytes,7,rep,name=recoveries,proto3" json:"recoveries,omitempty"` // each node's last, oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Holding) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Holding) GetBook() uint64 {
+	if x != nil {
+		return x.Book
+	}
+	return 0
+}
+
+func (x *Holding) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Holding) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Holding) GetLed() uint64 {
+	if x != nil {
+		return x.Led
+	}
+	return 0
+}
+
+func (x *Holding) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Holding) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // the first of the era that was opened for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Recovery) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Recovery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Doubt says that a node has dropped an entry which moves a party's seat, and which another branch may have kept.
 type Doubt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +1200,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1212,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1225,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Doubt) GetParty() string {
@@ -1007,7 +1261,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1273,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1286,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1106,7 +1360,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1372,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1385,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1243,7 +1497,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1509,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1522,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Feed) GetEpoch() uint64 {
@@ -1338,7 +1592,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1604,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1617,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Signature) GetNode() string {
@@ -1399,7 +1653,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1665,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1678,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Election) GetTerm() uint64 {
@@ -1460,7 +1714,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1726,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1739,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Head) GetPoint() *Point {
@@ -1523,7 +1777,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1789,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1802,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Promise) GetTerm() uint64 {
@@ -1597,7 +1851,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1863,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1876,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Opening) GetPromises() []*Promise {
@@ -1652,7 +1906,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1918,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1931,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fork) GetLow() *Head {
@@ -1720,7 +1974,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1986,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1999,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -1787,7 +2041,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2053,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2066,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Batch) GetNode() string {
@@ -1875,7 +2129,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2141,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2154,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -1923,7 +2177,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2189,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2202,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -1995,7 +2249,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2261,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2274,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetNode() string {
@@ -2078,7 +2332,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2344,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2357,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Farewell) GetNote() uint64 {
@@ -2146,7 +2400,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2412,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2425,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seat) GetParty() string {
@@ -2212,7 +2466,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2478,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2491,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Session) GetNode() string {
@@ -2262,15 +2516,16 @@ type Ledger struct {
 	SeatsAt  uint64                 `protobuf:"varint,3,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`
 	Sessions []*Session             `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"` // sorted by node
 	// These are empty until the first opening that has a boot.
-	Chains        []uint64 `protobuf:"fixed64,5,rep,packed,name=chains,proto3" json:"chains,omitempty"` // 64 bits for each recent entry, oldest first
-	Terms         []*Point `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`            // where recent terms began
+	Chains        []uint64   `protobuf:"fixed64,5,rep,packed,name=chains,proto3" json:"chains,omitempty"` // 64 bits for each recent entry, oldest first
+	Terms         []*Point   `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`            // where recent terms began
+	Holdings      []*Holding `protobuf:"bytes,20,rep,name=holdings,proto3" json:"holdings,omitempty"`     // sorted by party
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2537,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2550,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -2340,6 +2595,13 @@ func (x *Ledger) GetTerms() []*Point {
 	return nil
 }
 
+func (x *Ledger) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 // Snapshot heads a stored or transferred snapshot.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2353,7 +2615,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2627,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2640,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2441,7 +2703,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2715,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2728,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -2642,7 +2904,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2916,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2929,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2723,7 +2985,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa9\x10\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\x8d\x11\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2785,7 +3047,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x12certified_position\x18A \x01(\x04R\x11certifiedPosition\x12%\n" +
 	"\x0ecertified_term\x18B \x01(\x04R\rcertifiedTerm\x120\n" +
 	"\adisowns\x18C \x01(\v2\x16.airpact.replica.PointR\adisowns\x12\x14\n" +
-	"\x05unfit\x18D \x01(\bR\x05unfit\x12#\n" +
+	"\x05unfit\x18D \x01(\bR\x05unfit\x12\x18\n" +
+	"\adecides\x18x \x01(\bR\adecides\x12\x14\n" +
+	"\x05names\x18y \x01(\bR\x05names\x12\x18\n" +
+	"\ablocked\x18z \x01(\bR\ablocked\x12\x18\n" +
+	"\alacking\x18{ \x01(\bR\alacking\x12#\n" +
 	"\rsynced_tenure\x18P \x01(\x04R\fsyncedTenure\x12+\n" +
 	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
 	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\x12\x1f\n" +
@@ -2808,7 +3074,26 @@ const file_wire_proto_rawDesc = "" +
 	"\x04slow\x18s \x03(\tR\x04slow\"6\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\x04R\x06notice\"3\n" +
+	"\x06notice\x18\x02 \x01(\x04R\x06notice\"\x80\x01\n" +
+	"\bPetition\x12\x12\n" +
+	"\x04book\x18\x01 \x01(\x04R\x04book\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x18\n" +
+	"\aholders\x18\x04 \x03(\x06R\aholders\x12\x1a\n" +
+	"\brecovers\x18\x05 \x01(\x06R\brecovers\"\xc6\x01\n" +
+	"\aHolding\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x12\n" +
+	"\x04book\x18\x02 \x01(\x04R\x04book\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x10\n" +
+	"\x03led\x18\x05 \x01(\x04R\x03led\x12\x18\n" +
+	"\aholders\x18\x06 \x03(\x06R\aholders\x129\n" +
+	"\n" +
+	"recoveries\x18\a \x03(\v2\x19.airpact.replica.RecoveryR\n" +
+	"recoveries\"2\n" +
+	"\bRecovery\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"3\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
@@ -2916,14 +3201,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"/\n" +
 	"\aSession\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xff\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb5\x02\n" +
 	"\x06Ledger\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.airpact.replica.SeatR\x05seats\x121\n" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.airpact.replica.SeatR\boutgoing\x12\x19\n" +
 	"\bseats_at\x18\x03 \x01(\x04R\aseatsAt\x124\n" +
 	"\bsessions\x18\x04 \x03(\v2\x18.airpact.replica.SessionR\bsessions\x12\x16\n" +
 	"\x06chains\x18\x05 \x03(\x06R\x06chains\x12,\n" +
-	"\x05terms\x18\x06 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xc3\x01\n" +
+	"\x05terms\x18\x06 \x03(\v2\x16.airpact.replica.PointR\x05terms\x124\n" +
+	"\bholdings\x18\x14 \x03(\v2\x18.airpact.replica.HoldingR\bholdings\"\xc3\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
@@ -2971,98 +3257,103 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
 	(*Tenure)(nil),      // 1: airpact.replica.Tenure
 	(*Point)(nil),       // 2: airpact.replica.Point
 	(*Status)(nil),      // 3: airpact.replica.Status
 	(*Notice)(nil),      // 4: airpact.replica.Notice
-	(*Doubt)(nil),       // 5: airpact.replica.Doubt
-	(*Entry)(nil),       // 6: airpact.replica.Entry
-	(*Raft)(nil),        // 7: airpact.replica.Raft
-	(*Feed)(nil),        // 8: airpact.replica.Feed
-	(*Signature)(nil),   // 9: airpact.replica.Signature
-	(*Election)(nil),    // 10: airpact.replica.Election
-	(*Head)(nil),        // 11: airpact.replica.Head
-	(*Promise)(nil),     // 12: airpact.replica.Promise
-	(*Opening)(nil),     // 13: airpact.replica.Opening
-	(*Fork)(nil),        // 14: airpact.replica.Fork
-	(*Payload)(nil),     // 15: airpact.replica.Payload
-	(*Batch)(nil),       // 16: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 17: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 18: airpact.replica.Certificate
-	(*Claim)(nil),       // 19: airpact.replica.Claim
-	(*Farewell)(nil),    // 20: airpact.replica.Farewell
-	(*Seat)(nil),        // 21: airpact.replica.Seat
-	(*Session)(nil),     // 22: airpact.replica.Session
-	(*Ledger)(nil),      // 23: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 24: airpact.replica.Snapshot
-	(*State)(nil),       // 25: airpact.replica.State
-	(*Evidence)(nil),    // 26: airpact.replica.Evidence
+	(*Petition)(nil),    // 5: airpact.replica.Petition
+	(*Holding)(nil),     // 6: airpact.replica.Holding
+	(*Recovery)(nil),    // 7: airpact.replica.Recovery
+	(*Doubt)(nil),       // 8: airpact.replica.Doubt
+	(*Entry)(nil),       // 9: airpact.replica.Entry
+	(*Raft)(nil),        // 10: airpact.replica.Raft
+	(*Feed)(nil),        // 11: airpact.replica.Feed
+	(*Signature)(nil),   // 12: airpact.replica.Signature
+	(*Election)(nil),    // 13: airpact.replica.Election
+	(*Head)(nil),        // 14: airpact.replica.Head
+	(*Promise)(nil),     // 15: airpact.replica.Promise
+	(*Opening)(nil),     // 16: airpact.replica.Opening
+	(*Fork)(nil),        // 17: airpact.replica.Fork
+	(*Payload)(nil),     // 18: airpact.replica.Payload
+	(*Batch)(nil),       // 19: airpact.replica.Batch
+	(*Checkpoint)(nil),  // 20: airpact.replica.Checkpoint
+	(*Certificate)(nil), // 21: airpact.replica.Certificate
+	(*Claim)(nil),       // 22: airpact.replica.Claim
+	(*Farewell)(nil),    // 23: airpact.replica.Farewell
+	(*Seat)(nil),        // 24: airpact.replica.Seat
+	(*Session)(nil),     // 25: airpact.replica.Session
+	(*Ledger)(nil),      // 26: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 27: airpact.replica.Snapshot
+	(*State)(nil),       // 28: airpact.replica.State
+	(*Evidence)(nil),    // 29: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	3,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
-	10, // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
-	7,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
-	8,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	18, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
-	9,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	14, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	19, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	13, // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
+	10, // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
+	11, // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
+	21, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	12, // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
+	17, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	22, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
 	1,  // 8: airpact.replica.Envelope.tenure:type_name -> airpact.replica.Tenure
 	1,  // 9: airpact.replica.Envelope.later_tenure:type_name -> airpact.replica.Tenure
 	2,  // 10: airpact.replica.Status.held:type_name -> airpact.replica.Point
 	2,  // 11: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	11, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	14, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
 	2,  // 13: airpact.replica.Status.probe:type_name -> airpact.replica.Point
 	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
 	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
-	5,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
-	5,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
+	8,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
+	8,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
 	4,  // 18: airpact.replica.Status.notices:type_name -> airpact.replica.Notice
-	6,  // 19: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	12, // 20: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	11, // 21: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	6,  // 22: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 23: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	11, // 24: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 25: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 26: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	9,  // 27: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 28: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 29: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	12, // 30: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	11, // 31: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	11, // 32: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	6,  // 33: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	16, // 34: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	17, // 35: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	13, // 36: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	18, // 37: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 38: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	9,  // 39: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	9,  // 40: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 41: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	21, // 42: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	21, // 43: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	22, // 44: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	2,  // 45: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
-	18, // 46: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	23, // 47: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 48: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	11, // 49: airpact.replica.State.head:type_name -> airpact.replica.Head
-	20, // 50: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 51: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	5,  // 52: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	4,  // 53: airpact.replica.State.notices:type_name -> airpact.replica.Notice
-	18, // 54: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	14, // 55: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	7,  // 19: airpact.replica.Holding.recoveries:type_name -> airpact.replica.Recovery
+	9,  // 20: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	15, // 21: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	14, // 22: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	9,  // 23: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 24: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	14, // 25: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 26: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 27: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	12, // 28: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 29: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 30: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	15, // 31: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	14, // 32: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	14, // 33: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	9,  // 34: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	19, // 35: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	20, // 36: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	16, // 37: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	21, // 38: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 39: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	12, // 40: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	12, // 41: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 42: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	24, // 43: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	24, // 44: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	25, // 45: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	2,  // 46: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	6,  // 47: airpact.replica.Ledger.holdings:type_name -> airpact.replica.Holding
+	21, // 48: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	26, // 49: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 50: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	14, // 51: airpact.replica.State.head:type_name -> airpact.replica.Head
+	23, // 52: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 53: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	8,  // 54: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	4,  // 55: airpact.replica.State.notices:type_name -> airpact.replica.Notice
+	21, // 56: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	17, // 57: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3076,7 +3367,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,8 @@ func allKinds() []kind {
 		{"bit-flip", (*cluster).flipBits, wholePool},
 		{"rot", (*cluster).rot, untouchedPool},
 		{"mirrors", (*cluster).harmMirrors, untouchedPool},
+		{"book-outage", (*cluster).rebootBesideAbsent, untouchedPool},
+		{"book-amnesia", (*cluster).forgetInBook, untouchedPool},
 		{"replace", (*cluster).replaceNode, untouchedPool},
 		{"one-provider", (*cluster).harmOneProvider, untouchedPool},
 		{"bare-majority", (*cluster).leaveBareMajority, untouchedPool},

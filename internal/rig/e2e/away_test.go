@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,5 +108,13 @@ func TestANodeThatWasAwayHearsASiblingWhoseKeyHasChanged(t *testing.T) {
 		}
 	}
 	require.NoError(t, away.Start())
-	awaitNode(t, away, "has a majority of its book", func(s *client.Status) bool { return s.Book.Ready })
+	// With the pool and the third node both down, nobody can vouch for its disk, so its book does not serve.
+	commit := awaitNode(t, renewed, "hears its sibling", hearsInBook(away.Name)).Book.Commit
+	awaitNode(t, away, "has its sibling's book", func(s *client.Status) bool { return hearsInBook(renewed.Name)(s) && s.Book.Commit >= commit })
+}
+
+func hearsInBook(name string) func(*client.Status) bool {
+	return func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Book.Peers, func(p client.Peer) bool { return p.Node == name && p.Heard })
+	}
 }

@@ -1789,6 +1789,7 @@ components:
         commit: {type: integer}
         certified: {type: integer, description: The part of `commit` that no one provider can undo.}
         overdue: {type: array, items: {type: string}, description: The providers whose votes a seat has stopped waiting for.}
+        holder: {type: boolean, description: "Of a book with three seats: the pool knows this node to have all its writes."}
         applied: {type: integer}
         waiting: {type: string, description: "What it waits for, if it is not ready or cannot vote."}
         peers:

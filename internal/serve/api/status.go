@@ -44,7 +44,7 @@ func (s *Server) FullStatus() client.Status {
 func logStatus(s replica.Status) client.LogStatus {
 	status := client.LogStatus{
 		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
-		Certified: s.Certified, Overdue: s.Overdue,
+		Certified: s.Certified, Overdue: s.Overdue, Holder: s.Holder,
 	}
 	for _, peer := range s.Peers {
 		status.Peers = append(status.Peers, client.Peer{

@@ -1,7 +1,7 @@
 package witness
 
 // A book is Raft on three nodes, of which one at a time may have an old disk. The pool's log holds a
-// term and the holders: two or three nodes that have every confirmed write.
+// term and the holders: the nodes that have every confirmed write.
 //
 //  1. A write is confirmed once all the holders have it. A leader takes all three nodes for the
 //     holders until the pool has accepted a set from it, in its own term.
@@ -9,9 +9,9 @@ package witness
 //     proposal is under way it waits for both sets. The pool refuses a term below its own.
 //  3. A rebooted node neither votes nor acknowledges. It has the pool open a new generation, whose
 //     terms are above all that an election can have reached, and learns the holders from the answer.
-//  4. The opener hears a majority, with two holders or one that did not reboot. Each moves to the
-//     new term. It leads from the best of their logs.
-//  5. A rebooted node counts again once it holds an entry of a generation that was opened since it started.
+//  4. It hears one other holder, which moves to the new term. It then votes again, but for no log
+//     behind any that it has heard, which is its floor. Its disk counts as old until it is there.
+//  5. A leader whose proposal is refused moves to the pool's term.
 
 import (
 	"strings"
@@ -33,14 +33,12 @@ type bookRules struct {
 }
 
 type bookNode struct {
-	term, log uint8
-	leads     bool
+	term, log, floor uint8
+	leads            bool
 	// awaited are the nodes that a leader waits for.
 	awaited set
-	// rebooted lasts until rule 5, and so does harmed, for a disk that is old.
+	// rebooted lasts until it votes again, and harmed, for a disk that is old, until it has reached its floor.
 	rebooted, harmed bool
-	// seesOpening says that the last generation was opened since it started, and admitted that it has moved to such a one.
-	seesOpening, admitted bool
 	// proposed is on its way to the pool, and may land after its sender has died.
 	proposed record
 }
@@ -53,9 +51,8 @@ type record struct {
 // opening is a recovery that is under way.
 type opening struct {
 	record
-	by, best      uint8
-	heard         set
-	heardUnharmed bool
+	by, best uint8
+	heard    set
 }
 
 type book struct {
@@ -100,14 +97,13 @@ func (r bookRules) lead(b book, n int, next func(book, step)) {
 	}
 	if to := b; b.made < r.entries {
 		to.nodes[n].log = to.add(leader.log, leader.term, n)
-		to.nodes[n].rebooted, to.nodes[n].harmed = false, false
 		next(to, step{"node %d makes entry %d", uint8(n), to.made})
 	}
 	current := wholeBook // the nodes that it may propose
 	var first uint8      // its first entry
 	for e := leader.log; e != 0 && b.entries[e].term == leader.term; e = b.entries[e].parent {
 		acks := b.entries[e].acks
-		if to := b; acks.covers(leader.awaited) || r.broken == "a majority confirms" && acks.size() >= 2 {
+		if to := b; acks.size() >= 2 && (acks.covers(leader.awaited) || r.broken == "a majority confirms") {
 			to.confirm(e)
 			next(to, step{"node %d confirms entry %d", uint8(n), e})
 		}
@@ -122,7 +118,10 @@ func (r bookRules) lead(b book, n int, next func(book, step)) {
 		current = wholeBook
 	}
 	for holders := set(1); holders <= wholeBook; holders++ {
-		if to := b; holders.size() >= 2 && current.covers(holders) {
+		if r.broken != "" && holders.size() < 2 { // No loss needs a lone holder, and the search is far shorter without.
+			continue
+		}
+		if to := b; current.covers(holders) {
 			to.proposals++
 			to.nodes[n].proposed = record{leader.term, holders}
 			if r.broken != "only the old set is awaited during a proposal" {
@@ -136,7 +135,7 @@ func (r bookRules) lead(b book, n int, next func(book, step)) {
 // Any entry may reach any node at any time, long after its leader has gone.
 func (r bookRules) follow(b book, n int, next func(book, step)) {
 	node := b.nodes[n]
-	if node.rebooted && !node.admitted {
+	if node.rebooted && r.broken != "a rebooted node follows any leader" {
 		return
 	}
 	for e := uint8(1); e <= b.made; e++ {
@@ -150,11 +149,11 @@ func (r bookRules) follow(b book, n int, next func(book, step)) {
 }
 
 func (r bookRules) elect(b book, n int, next func(book, step)) {
-	if b.elections == r.elections || b.nodes[n].rebooted {
+	if b.elections == r.elections || b.nodes[n].rebooted || b.before(b.nodes[n].log, b.nodes[n].floor) {
 		return
 	}
 	for v, voter := range b.nodes {
-		if v == n || voter.rebooted || b.before(b.nodes[n].log, voter.log) {
+		if v == n || voter.rebooted || b.before(b.nodes[n].log, b.later(voter.log, voter.floor)) {
 			continue
 		}
 		to, term := b, max(b.nodes[n].term, voter.term)+1
@@ -181,6 +180,8 @@ func (r bookRules) land(b book, n int, next func(book, step)) {
 		if node.leads && node.term == proposed.term {
 			node.awaited = proposed.holders
 		}
+	} else if node.leads {
+		node.moveTo(b.pool.term)
 	}
 	next(b, step{"node %d's proposal reaches the pool, which has %03b", uint8(n), uint8(b.pool.holders)})
 }
@@ -191,8 +192,7 @@ func (r bookRules) reboot(b book, n int, next func(book, step)) {
 	}
 	b.reboots++
 	node := &b.nodes[n]
-	node.leads, node.awaited, node.rebooted, node.seesOpening = false, 0, true, false
-	node.admitted = r.broken == "a rebooted node follows any leader"
+	node.leads, node.awaited, node.rebooted, node.floor = false, 0, true, 0
 	for g := range b.openings {
 		if b.openings[g].by == uint8(n) {
 			b.openings[g] = opening{}
@@ -217,9 +217,6 @@ func (r bookRules) open(b book, n int, next func(book, step)) {
 	b.generations++
 	b.pool.term = b.generations * termsPerGeneration
 	b.openings[b.generations-1] = opening{record: b.pool, by: uint8(n)}
-	for i := range b.nodes {
-		b.nodes[i].seesOpening = true
-	}
 	next(b, step{"node %d opens generation %d", uint8(n), b.generations})
 }
 
@@ -229,41 +226,38 @@ func (r bookRules) recover(b book, g uint8, next func(book, step)) {
 		return
 	}
 	for n, node := range b.nodes {
-		if o.heard.has(n) || node.term > o.term {
+		if o.heard.has(n) || n == int(o.by) {
 			continue
 		}
 		to := b
 		to.nodes[n].moveTo(o.term)
-		to.nodes[n].admitted = node.admitted || node.seesOpening && g+1 == b.generations
 		to.openings[g].heard, to.openings[g].best = o.heard|only(n), b.later(o.best, node.log)
-		to.openings[g].heardUnharmed = o.heardUnharmed || o.holders.has(n) && !node.rebooted
 		next(to, step{"node %d answers generation %d", uint8(n), g + 1})
 	}
-	needed := 2
-	if r.broken == "one rebooted holder is enough" {
-		needed = 1
+	if o.heard&o.holders == 0 && (o.heard == 0 || r.broken != "any other node is enough") {
+		return
 	}
 	opener := &b.nodes[o.by]
-	switch {
-	case o.heard.size() < 2 || !o.heard.has(int(o.by)) || opener.term != o.term:
-	case o.heardUnharmed || (o.heard&o.holders).size() >= needed:
-		opener.log, opener.leads, opener.awaited = o.best, true, wholeBook
-		b.openings[g] = opening{}
-		next(b, step{"node %d leads from entry %d", o.by, o.best})
+	opener.moveTo(o.term)
+	if r.broken != "a node votes below its floor" {
+		opener.floor = o.best
 	}
+	opener.rebooted, opener.harmed = false, opener.harmed && b.before(opener.log, o.best)
+	b.openings[g] = opening{}
+	next(b, step{"node %d votes again, from entry %d", o.by, o.best})
 }
 
 var bookBounds = []bookRules{
-	{entries: 2, elections: 0, reboots: 2, generations: 1, proposals: 2},
-	{entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 2},
-	{entries: 2, elections: 0, reboots: 3, generations: 2, proposals: 0},
-	{entries: 2, elections: 0, reboots: 2, generations: 2, proposals: 1},
-	{entries: 3, elections: 0, reboots: 2, generations: 1, proposals: 0},
+	{entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 1},
+	{entries: 2, elections: 1, reboots: 2, generations: 2, proposals: 0},
+	{entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
 	{entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
+	{entries: 2, elections: 2, reboots: 1, generations: 1, proposals: 2},
+	{entries: 2, elections: 1, reboots: 2, generations: 2, proposals: 1},
 }
 
 func TestABookLosesNoConfirmedWrite(t *testing.T) {
-	for _, r := range bookBounds[:effort.Pick(1, 1, len(bookBounds))] {
+	for _, r := range bookBounds[:effort.Pick(1, 3, len(bookBounds))] {
 		story, states := search(newBook(), r.steps, func(b book) bool { return b.lost })
 		require.Empty(t, story, strings.Join(story, "\n"))
 		t.Logf("%+v: %d states", r, states)
@@ -271,9 +265,10 @@ func TestABookLosesNoConfirmedWrite(t *testing.T) {
 }
 
 func TestABookGoesOnWithANodeGoneAndTwoRebooted(t *testing.T) {
-	story, _ := search(newBook(), bookBounds[0].steps, func(b book) bool {
+	effort.NeedsLong(t)
+	story, _ := search(newBook(), bookRules{entries: 2, elections: 1, reboots: 2, generations: 2, proposals: 1}.steps, func(b book) bool {
 		last := b.entries[b.confirmed]
-		return b.reboots == 2 && last.term == termsPerGeneration && last.acks == 0b110 && last.parent != 0 &&
+		return b.reboots == 2 && last.term > termsPerGeneration && last.acks == 0b110 && last.parent != 0 &&
 			b.nodes[0].term == 1 && !b.nodes[0].rebooted
 	})
 	require.NotEmpty(t, story)
@@ -282,16 +277,17 @@ func TestABookGoesOnWithANodeGoneAndTwoRebooted(t *testing.T) {
 func TestEachRuleOfTheBookIsNeeded(t *testing.T) {
 	effort.NeedsFull(t)
 	for broken, r := range map[string]bookRules{
-		"a majority confirms":                           {entries: 2, reboots: 1, generations: 1},
-		"one rebooted holder is enough":                 {entries: 2, reboots: 1, generations: 1, proposals: 2},
-		"a node is added before it has caught up":       {entries: 2, reboots: 1, generations: 1, proposals: 3},
-		"only the old set is awaited during a proposal": {entries: 3, reboots: 1, generations: 1, proposals: 3},
-		"the pool takes an older term":                  {entries: 3, reboots: 1, generations: 1, proposals: 2},
-		"a new leader only reads the holders":           {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
-		"a rebooted node follows any leader":            {entries: 3, reboots: 2, generations: 1},
+		"a majority confirms":                           {entries: 2, elections: 1, reboots: 1, generations: 1},
+		"any other node is enough":                      {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
+		"a node is added before it has caught up":       {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 3},
+		"only the old set is awaited during a proposal": {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
+		"the pool takes an older term":                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
+		"a new leader only reads the holders":           {entries: 3, elections: 2, reboots: 1, generations: 1, proposals: 2},
+		"a rebooted node follows any leader":            {entries: 3, elections: 1, reboots: 1, proposals: 1},
+		"a node votes below its floor":                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 1},
 	} {
 		t.Run(broken, func(t *testing.T) {
-			if r.elections > 0 {
+			if r.elections+r.proposals > 3 {
 				effort.NeedsLong(t)
 			}
 			r.broken = broken

@@ -1,5 +1,5 @@
-// Package witness holds models of two designs that end outages with no administrator. Neither
-// is built yet, and they import nothing of the product. journal/witnesses.md has the results.
+// Package witness holds models of two designs that end outages with no administrator. They
+// import nothing of the product. journal/witnesses.md has the results.
 //
 // A rebooted disk may be an old copy, and an absent node may hold the only other copy of a write.
 // A witness is a third place that knows whether that can be so.

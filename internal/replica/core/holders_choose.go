@@ -1,0 +1,103 @@
+package core
+
+// This file says whom a leader wants for holders: every seat, but for one that keeps writes
+// waiting. None of it bears on safety.
+//
+// A node is dropped only while a write waits for it. Machines that lose power together do not die
+// in one instant, and a leader that dropped the first at once would leave one fewer to recover from.
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+const (
+	// toleratedLag is how much later than a majority a holder may acknowledge, however often.
+	toleratedLag = 20 * time.Millisecond
+	// mostLag is the most that its lags beyond that may add up to. A quick answer takes some off.
+	mostLag = 80 * time.Millisecond
+	// A node that is dropped again within lagRemembered stays out for firstBench, and then twice as long each time.
+	firstBench, longestBench, lagRemembered = 250 * time.Millisecond, 8 * time.Second, 15 * time.Second
+)
+
+// lag is how far one seat trails the majority.
+type lag struct {
+	index uint64 // an entry that a majority has held since since, and this seat lacks; or zero
+	since time.Duration
+	debt  time.Duration
+
+	out    bool
+	lateAt time.Duration
+	bench  time.Duration // how long after lateAt it stays out
+}
+
+// choose works out the wanted nodes, in the order of their seats.
+func (hd *holders) choose() {
+	n, all := &hd.naming, hd.view.Seats
+	n.wanted = n.wanted[:0]
+	if len(all.Current) != ledger.BookSeats { // With fewer, every majority is all of them.
+		return
+	}
+	majority := hd.commits.heldByMajority()
+	var out int
+	for _, seat := range all.Current {
+		if n.lags[seat.Node] == nil {
+			n.lags[seat.Node] = &lag{}
+		}
+		hd.watch(n.lags[seat.Node], seat, majority)
+		out += int(one(n.lags[seat.Node].out))
+	}
+	_, next := hd.nextMove()
+	for _, seat := range all.Current {
+		l := n.lags[seat.Node]
+		if out > 1 && l.index == 0 { // The majority needs it anyway.
+			l.out = false
+		}
+		switch {
+		case l.out:
+		case next != nil && !seats(next.Current, seat.Node):
+		case len(all.Outgoing) > 0 && !seats(all.Outgoing, seat.Node): // A follower may not yet know that it has a seat.
+		default:
+			n.wanted = append(n.wanted, seat.Node)
+		}
+	}
+}
+
+// watch brings a seat's lag up to date.
+func (hd *holders) watch(l *lag, seat ledger.Seat, majority uint64) {
+	acknowledged := hd.commits.acknowledgedAt(seat)
+	if l.index != 0 && acknowledged >= l.index {
+		l.index, l.debt = 0, min(max(l.debt+hd.now-l.since-toleratedLag, 0), mostLag)
+	}
+	if l.index == 0 && acknowledged < majority {
+		l.index, l.since = majority, hd.now
+	}
+	dueAt := l.since + toleratedLag + mostLag - l.debt
+	switch {
+	case l.index != 0 && (hd.now >= dueAt || hd.gone(seat.Node)):
+		l.drop(hd.now)
+	case l.out:
+		keepsUp := l.index == 0 || l.debt < mostLag && l.since > l.lateAt
+		l.out = !keepsUp || hd.gone(seat.Node) || hd.now-l.lateAt < l.bench
+	case l.index != 0:
+		hd.out.wake(dueAt)
+	}
+}
+
+func (l *lag) drop(now time.Duration) {
+	switch {
+	case l.out:
+	case now-l.lateAt > lagRemembered:
+		l.bench = 0
+	default:
+		l.bench = min(max(2*l.bench, firstBench), longestBench)
+	}
+	l.out, l.lateAt = true, now
+}
+
+// gone reports whether a peer is not worth waiting for, since it is stopping or has long been silent.
+func (hd *holders) gone(node string) bool {
+	p := hd.peers.byName[node]
+	return p != nil && (p.status.GetLeaving() || hd.now-p.spokeAt >= hd.election.leaderSilence())
+}

@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/base/effort"
+)
+
+// strikeBook favours what the witness is for: a node that is away for long, while another forgets what the two of them did.
+func (x *nemesis) strikeBook() {
+	n := x.target()
+	switch x.rand.IntN(13) {
+	case 0, 1:
+		x.isolate(n)
+	case 2, 3:
+		x.isolate(n)
+		x.damage(x.anyNode())
+	case 4:
+		x.logf("cut the power, and keep %s down", n.name)
+		for _, m := range x.cutPower() {
+			if m != n {
+				x.after(x.upTo(time.Second), m.start)
+			}
+		}
+		x.after(x.upTo(15*time.Second), n.start)
+		x.damage(x.anyNode())
+	case 5:
+		x.cutFromPool(slices.DeleteFunc(slices.Clone(x.all), func(*node) bool { return x.percent(40) })...)
+		x.after(x.upTo(6*time.Second), func() { x.cutFromPool() })
+	case 6, 7, 8:
+		x.forgetInBook()
+	default:
+		x.strike()
+	}
+	if x.percent(50) {
+		for _, m := range x.all {
+			x.backups[m] = m.copyDisk(true)
+		}
+	}
+}
+
+// forgetInBook lets two seats go on for a moment, perhaps too short for the pool to hear of
+// it. Then one of them forgets that moment, and is left alone with the third.
+func (x *nemesis) forgetInBook() {
+	x.heal()
+	start(x.all)
+	x.run(x.upTo(4 * time.Second))
+	seats := slices.DeleteFunc(x.running(), func(n *node) bool { return !n.status().Voter })
+	if len(seats) != 3 {
+		return
+	}
+	x.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	forgets, behind, away := seats[0], seats[1], seats[2]
+	x.logf("%s will forget what it does with %s", forgets.name, away.name)
+	x.backups[forgets] = forgets.copyDisk(true)
+	x.witness.lateBy = x.upTo(time.Duration(x.rand.IntN(2)) * 5 * time.Second)
+	for range 1 + x.rand.IntN(2) {
+		clear(x.cut)
+		x.run(x.upTo(100 * time.Millisecond))
+		x.isolate(behind)
+		away.write()
+		x.run(x.upTo(400 * time.Millisecond))
+	}
+	x.witness.lateBy = 0
+	x.isolate(away)
+	x.damage(forgets)
+	forgets.start()
+	x.run(3 * time.Second)
+}
+
+func (x *nemesis) isolate(n *node) {
+	x.logf("cut off %s", n.name)
+	x.partition(func(from, to *node) bool { return (from == n) != (to == n) })
+}
+
+func TestSchedulesOfABook(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		s := bookOfThree
+		s.nodes += int(seed % 3 / 2)
+		x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+		x.verbose = effort.Replaying()
+		x.startAll()
+		x.startLoad(60 * time.Millisecond)
+		for end := x.now + 40*time.Second; x.now < end; x.strikeBook() {
+			x.run(x.upTo([]time.Duration{200 * time.Millisecond, 2 * time.Second, 6 * time.Second}[x.rand.IntN(3)]))
+		}
+		x.heal()
+		x.cutFromPool()
+		start(x.all)
+		x.requireWhole()
+
+		// Any two seats must now recover alone.
+		x.run(15 * time.Second)
+		seats := append(x.followers(), x.leader())
+		x.requireHolders(seats...)
+		x.cutPower()
+		gone := x.rand.IntN(len(seats))
+		start(slices.Delete(seats, gone, gone+1))
+		x.requireProgress(5*time.Second, x.all)
+	})
+}

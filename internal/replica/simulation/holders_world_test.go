@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// witness stands in for the pool, in a world that is one book.
+type witness struct {
+	holding   *wire.Holding
+	cutOff    map[*node]bool
+	lateBy    time.Duration // added to the way there
+	petitions int
+}
+
+// petition takes about as long as a clearance. While links lose messages it may fail, and land seconds later or never.
+func (n *node) petition(p *wire.Petition) {
+	w, asker := n.w, n.process
+	answer := func(after time.Duration, h *wire.Holding) {
+		if n.process == asker {
+			n.later(after, func() { n.do(func(c *core.Core) { c.Answered(h) }) })
+		}
+	}
+	land := func() {
+		w.witness.holding = ledger.Witness(w.witness.holding, p)
+		w.witness.petitions++
+		w.logf("%s petitions %v, and the pool holds %v", n.name, p, w.witness.holding)
+	}
+	switch {
+	case p == nil:
+	case w.witness.cutOff[n]:
+		answer(time.Millisecond, nil)
+	case w.percent(3 * w.lossPercent):
+		if answer(w.upTo(time.Second), nil); w.percent(70) {
+			w.after(w.upTo(5*time.Second), land)
+		}
+	default:
+		w.after(w.witness.lateBy+15*time.Millisecond+w.upTo(5*time.Millisecond), func() {
+			land()
+			answer(30*time.Millisecond, w.witness.holding)
+		})
+	}
+}
+
+// cutFromPool leaves only the other nodes in touch with the pool.
+func (w *world) cutFromPool(nodes ...*node) {
+	w.witness.cutOff = map[*node]bool{}
+	for _, n := range nodes {
+		w.logf("cut %s off from the pool", n.name)
+		w.witness.cutOff[n] = true
+	}
+}
+
+// watchPool stands in for package node, which tells the book each second whether the pool is in reach.
+func (n *node) watchPool() {
+	n.later(time.Second, n.watchPool)
+	if cutOff := n.w.witness.cutOff; cutOff != nil {
+		n.do(func(c *core.Core) { c.SetFit(!cutOff[n]) })
+	}
+}
