@@ -3,10 +3,13 @@ package versions
 // These formats are the same in every pool version. Never raise one here, since the release
 // before must be able to read it. Move it into Formats, and give its writer the version in force.
 const (
-	Segment, SnapshotFile, Mark = 4, 2, 1
-	BookSnapshot, Backup        = 1, 1
-	Subscription                = 2
-	StandardRecords             = 1
-	HistoryPage                 = 1
-	Charter                     = 1
+	Segment         = 4
+	SnapshotFile    = 2
+	Mark            = 1
+	BookSnapshot    = 1
+	Backup          = 1
+	Subscription    = 2
+	StandardRecords = 1
+	HistoryPage     = 1
+	Charter         = 1
 )
