@@ -41,3 +41,17 @@ A node moves a heap of over 160 MB to [huge pages](scale-out.md). At the peak it
 ## Reports are not shed
 
 A report that would change nothing should be the first to go. But only a fresh copy can say that of a report, and once a node has judged it by one, the answer costs no more than a refusal. Shedding by a stale copy could refuse a report that moves a place. So all reports stay urgent.
+
+## The benchmark
+
+`airpact bench burst --round-trip 30ms --duration 9s --warm-up 2s`, on 32 virtual cores that ran nothing else, one run each with one seed and one generator. It moves 15,000 flights, which is a quarter of a day's, and half of those that are live. Waits are in ms. **Every run is void,** since the generator was 100 to 380 ms late at p99, and the proxies between providers run in it.
+
+| Nodes | Others during it, p50; p99 | Their p99 from 3 s after it | The hold was through in | Failed |
+|---|---|---|---|---|
+| ecaebac6 | 3,863; 5,344 | 3,482 | 8,494 | 0 |
+| With [cheaper queries](cost-of-a-query.md), the [sieve](many-readers.md), and changes 2 and 3 | 1,169; 2,583 | 282 | 4,885 | 0 |
+| And with change 1 | 883; 1,940 | 182 | 6,716 | 0 |
+
+Before the hold, their p99 was 66 to 72. So the target of 250 is missed. Change 1 has a price: the hold's requests were repeated 5,600 times, and it took 1.8 s longer.
+
+The peak and its generator take about 20 of these cores. By estimate a write costs the 15 nodes and the streams 2.5 ms, so the hold asks for 19 more. One machine cannot show the target, and separate ones have not been tried. The generator also met fresh memory just as the hold began, which it now touches first.
