@@ -27,7 +27,7 @@ func (p *Provider) sendReading(w stopwatch) {
 	if seated {
 		heard := p.index.Earliest() // It must have been heard by the time that the stopwatch is read.
 		reading := &index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds(), Heard: heard}
-		_, _ = p.log.Submit(index.Encode(reading), replica.Reading) // The next reading makes up for one that fails.
+		_, _ = p.log.Submit(p.index.Encode(reading), replica.Reading) // The next reading makes up for one that fails.
 	}
 }
 
