@@ -34,3 +34,5 @@ Python's enumerations are plain text. Pydantic checks as it runs, so a new reaso
 ## One suite
 
 `TestClients` has each scenario once, in Go. A driver of about 50 lines in each language turns a line of JSON into a call. Proxies lose an answer, hold a try, or kill or freeze the very node that a request has reached, so no scenario depends on timing.
+
+The scenario for bulk reports at first counted on a colleague's activation to make a node turn two reports away. It still passed with the clients' second round removed, so its proxy now turns them away itself.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,19 +170,31 @@ func (d *dispatcher) reportsInBulk() {
 	}
 	for i, id := range []string{"true", "astray"} {
 		d.flight(order{Do: "file", ID: id, Body: d.plan(5 * i)})
+		d.flight(order{Do: "activate", ID: id})
 		defer func() { d.did(d.colleague.End(patient(d), id)) }()
 	}
-	for _, id := range []string{"true", "astray"} { // The client's basis is now too old for these two alone.
-		d.did(d.colleague.Activate(patient(d), id))
-	}
-	var requests atomic.Int32
+	var requests, taken atomic.Int32
 	d.meddle(func(_ *pool.Node, r *http.Request, pass func(context.Context) (*http.Response, error)) (*http.Response, error) {
 		requests.Add(1)
-		return pass(r.Context())
+		response, err := pass(r.Context())
+		if err != nil || response.StatusCode != http.StatusOK {
+			return response, err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		const success = `"status":200`
+		shown := success
+		if strings.Contains(string(body), success) { // The first two reports that are taken seem to be turned away.
+			shown = cmp.Or(map[int32]string{1: `"status":425`, 2: `"status":503`}[taken.Add(1)], success)
+		}
+		edited := answerOf(200, strings.ReplaceAll(string(body), success, shown))
+		edited.Header = response.Header
+		return edited, err
 	})
 	const unknown = client.MaxReports - 1 // So each drone is in another request, and each of those is made twice.
 	var results []client.ReportResult
 	eventually(d.T, "no node turns a report away", func() error {
+		taken.Store(0)
 		reports := append(slices.Repeat([]client.Report{at("unknown", 0, 420)}, unknown), at("true", 0, 420), at("astray", 5, 600))
 		results = obtain[[]client.ReportResult](d, 0, order{Do: "reportAll", Body: reports})
 		if made := requests.Swap(0); made > 4 {

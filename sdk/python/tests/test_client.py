@@ -125,9 +125,13 @@ class Timing(unittest.TestCase):
             async with aclosing(sky.watch(Area())) as area:
                 await anext(area)
                 await anext(area)
+            async with sky:
+                await anext(area := sky.watch(Area()))
 
         simulate(watch())
-        self.assertEqual(methods, ["PUT", "POST", "GET", *["PUT"] * 3, "PUT", "POST", "DELETE"])
+        self.assertEqual(
+            methods, ["PUT", "POST", "GET", *["PUT"] * 3, "PUT", "POST", "DELETE", "PUT", "POST", "DELETE"]
+        )
 
 
 class Arguments(unittest.TestCase):

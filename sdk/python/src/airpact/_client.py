@@ -89,6 +89,7 @@ class AsyncClient:
             http,
         )
         self._demand = {"assurance": "certified"} if options.get("certified") else {}
+        self._watches: set[str] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -97,7 +98,8 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Closes the client's connections."""
+        """Closes the client's connections, and removes the subscriptions of its watches."""
+        await asyncio.gather(*map(self._unwatch, self._watches))
         await self._caller.close()
 
     async def file(self, flight: str, plan: Plan) -> Flight:
@@ -183,6 +185,7 @@ class AsyncClient:
         """Yields all that is in an area, and then each change to it. Any later QueryResult replaces all before it."""
         path = "/v1/subscriptions/watch-" + secrets.token_hex(12)
         subscribe = Call("PUT", path, {"area": _wire(area), "lifetime_s": WATCH_LIFE_S})
+        self._watches.add(path)
         try:
             while True:
                 await self._json(subscribe)
@@ -204,8 +207,7 @@ class AsyncClient:
                 finally:
                     await stream.aclose()
         finally:
-            with suppress(AirpactError, TimeoutError, RuntimeError):  # The last is that of a closed client.
-                await asyncio.wait_for(self._json(Call("DELETE", path)), 2)
+            await self._unwatch(path)
 
     async def watch_flights(self) -> AsyncGenerator[FlightNews, None]:
         """Yields each of your flights as it is flagged, off nominal or in a rival's custody, or no longer is."""
@@ -218,6 +220,12 @@ class AsyncClient:
         if not path.startswith("/"):
             raise ValueError(f"{path!r} is not a path, such as /v1/terms")
         return await self._json(Call(method.upper(), path, body, headers=_if_match(token)))
+
+    async def _unwatch(self, path: str) -> None:
+        if path in self._watches:
+            self._watches.remove(path)
+            with suppress(AirpactError, TimeoutError):  # It then lapses.
+                await asyncio.wait_for(self._json(Call("DELETE", path)), 2)
 
     async def _flight(self, call: Call) -> Flight:
         return Flight.model_validate(await self._json(call))
