@@ -76,6 +76,17 @@ The book's machine keeps the count under each prefix that a condition has asked 
 
 I did not find the cause of that worse p99. Two later runs at twice the scale had 242 and 237.
 
+The whole peak then ran on 32 cores that did nothing else, with `--round-trip 30ms --duration 8s`, alternately and with new seeds. "Before" is 00dbf2c3, which has one sync already. "After" is the change of 2981cbbd, before it was rebased, and has other work of that hour too. A star marks a run that is void, since its generator ran late. No answer was wrong.
+
+| Ordinary plan: median, p99 in ms | Before | After |
+|---|---|---|
+| With `--sync 3ms` | 109, 236\*; 78, 128\*; 68.7, 84.5 | 56.3, 72.7\*; 55.8, 63.4; 56.1, 64.3 |
+| Without | 66, 985\*; 90, 819\*; 57.7, 274\* | 87, 548\*; 52.9, 200\*; 51.2, 208\* |
+
+In the runs that count, a report's p99 went from 93 ms to 57, a subscription's median from 81 to 44, and the nodes' cores from 12.9 to 12.0 and 12.5. A plan now takes as long as a cancellation.
+
+**The target of 50 and 60 ms with no added delay is not met.** In both builds those runs took 15 to 19 cores and 530 MB a node, against 12 to 16 and 400 with slower syncs, and queries had the same tail. I did not find out why.
+
 ## Where the processor's time goes
 
 Profiles of all 15 nodes at scale 0.2, for 12 s on a busy machine, after the standing holds and before the changes to the pass and to reports with no write:
