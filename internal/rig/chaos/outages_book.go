@@ -76,12 +76,12 @@ func (c *cluster) forgetInBook(ctx context.Context) {
 	if own == nil {
 		return
 	}
-	rejoin := c.cutOff(own[2:])
+	c.journal.fault("kill %s", own[2].Name)
+	c.kill(own[2]) // A link that was only cut could still bring it the writes afterwards.
 	pause(ctx, c.between(2*time.Second, 3*time.Second))
 	c.journal.fault("%s loses power for good, and %s reboots on an old disk", own[1].Name, own[0].Name)
 	c.reboot(own[:2]...)
 	c.must(restore(own[0]))
-	rejoin()
-	c.start(own[0])
+	c.start(own[0], own[2])
 	pause(ctx, 5*time.Second)
 }
