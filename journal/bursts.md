@@ -55,3 +55,13 @@ A report that would change nothing should be the first to go. But only a fresh c
 Before the hold, their p99 was 66 to 72. So the target of 250 is missed. Change 1 has a price: the hold's requests were repeated 5,600 times, and it took 1.8 s longer.
 
 The peak and its generator take about 20 of these cores. By estimate a write costs the 15 nodes and the streams 2.5 ms, so the hold asks for 19 more. One machine cannot show the target, and separate ones have not been tried. The generator also met fresh memory just as the hold began, which it now touches first.
+
+Three later runs had all the changes, on a machine whose host took away four to seven of its cores on average. They are void too, and no request failed.
+
+| Flights moved | Others' p99 before | During | From 3 s after | Through in |
+|---|---|---|---|---|
+| 15,000 | 282 | 3,076 | 1,866 | 6,991 |
+| 7,500 | 995 | 3,995 | 1,960 | 6,598 |
+| 7,500 | 98 | 1,648 | 89 | 3,493 |
+
+Of the nodes' time during the first, preparing and applying the log took 22%, streams 12%, the collector 9%, queries' handlers 8% and the writes' own 6%. On so starved a machine some queries got 429 too.

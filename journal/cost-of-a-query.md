@@ -120,3 +120,5 @@ The skimmer finds no fault. Whatever it is unsure of goes to the strict decoder,
 | A server of our own in place of fasthttp | Its parsing and headers are about 15 µs. The adapter alone has [given two wrong answers](http-server.md#wrong-guesses) |
 
 What is left is flat: the kernel 22, searching 28, encoding 13, and some forty steps of 1 to 4 µs, each of them cold.
+
+With these changes, and that day's work on writes and messages, the same peak took 13.7 cores with a plain client, against 16.7 before, and 10.4 with the Go client. Query p99 was 64 and 52 ms. Those are single void runs, on a machine whose host was busy, and the 16.7 is from another. The targets are missed.

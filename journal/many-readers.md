@@ -26,3 +26,16 @@
 One match for each change at a node, shared by all readers, would cost about what one reader of 2,000 does. It was the first design, and let one operator's subscriptions delay everybody's events. With the sieve, and before the boxes, matching was 3.9% of the pool's time on separate machines, and the streams' writes to their sockets 2.7%. That is the most that it could save.
 
 A longer pause between batches would save writes in proportion. But 10,000 streams already have a delivery p99 of 88 ms, against a target of 100.
+
+## Neighbours and crowds
+
+Others' clearance p99 in ms, from single runs on 32 virtual cores. Most were void, since the generator was 2 to 5 ms late.
+
+| Case | With the sieve alone | With all three changes, and other work of the same day |
+|---|---|---|
+| `neighbours --nodes 1`: `wide-subscriptions` | 27 | 16 |
+| `flood` | 155 | 44 |
+| `dishonest-leader` | 37 | |
+| At 30 ms: `peak`; `fanout`; `fanout-connections` | 79; 100; 130 | |
+
+So only `wide-subscriptions` has come under its target. Nothing here was aimed at `flood`, and its 155 was not explained. In a profile, its plans' searches took 0.54 cores inside the 15 nodes' ordered steps.
