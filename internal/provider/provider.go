@@ -138,6 +138,7 @@ func New(config Config) (*Provider, error) {
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
+	p.proposer.HasSibling = func() bool { return !p.book.IsLeader() } // If all start together, the book's leader keeps its callers.
 	p.Pair = logs.New(p.proposer, p.book, p.secret)
 	if config.Retention <= 0 {
 		config.Retention = defaultRetention

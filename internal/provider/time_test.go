@@ -140,6 +140,21 @@ func TestTimeCanBeSetBackAtANodeThatHasJustStarted(t *testing.T) {
 	})
 }
 
+func TestANodeThatHasJustStartedSendsWritersToASibling(t *testing.T) {
+	inPool(t, options{Nodes: 3}, func(w world) {
+		w.wait(time.Second)
+		n := w.Node("alpha-2")
+		n.Kill()
+		n.Restart(w)
+		began := time.Now()
+		w.refused(503, n, operator, "f", w.here(0.01))
+		w.file(w.Node("alpha-1"), operator, "f", w.here(0.01))
+		require.Less(t, time.Since(began), 100*time.Millisecond)
+		w.wait(3 * time.Second)
+		w.file(n, operator, "g", w.here(0.02))
+	})
+}
+
 func TestAHandoffShowsAsOverdueWhilePoolTimeStandsStill(t *testing.T) {
 	inPool(t, options{Providers: 5}, func(w world) {
 		a := w.Node("alpha-1")

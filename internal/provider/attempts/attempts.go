@@ -64,6 +64,8 @@ type Proposer struct {
 	Log      Log
 	// Now is the node's clock.
 	Now func() time.Time
+	// HasSibling, unless it is nil, reports whether callers would do as well at another of the provider's nodes.
+	HasSibling func() bool
 
 	past past
 	pace pace

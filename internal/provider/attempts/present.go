@@ -114,9 +114,12 @@ func (p *Proposer) followStart(moved bool) {
 
 // AwaitPresent returns once the index knows that it is as late as it was at the call.
 // That is at once, unless the node has just started or the log has just stalled. It fails if the pool has no majority.
+//
+// A start takes half a second or more, in which a sibling could have answered. So a node that has one fails at once.
 func (p *Proposer) AwaitPresent(ctx context.Context) error {
 	for called := stopwatch(); p.Starting() || p.staleAt(called); Pause(ctx, presentPause) {
-		if p.Ready() != nil || ctx.Err() != nil {
+		betterElsewhere := p.Starting() && p.HasSibling != nil && p.HasSibling()
+		if betterElsewhere || p.Ready() != nil || ctx.Err() != nil {
 			return replica.ErrNoMajority
 		}
 	}

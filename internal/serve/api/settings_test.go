@@ -96,6 +96,7 @@ func TestARotationReachesEveryNodeAndCannotBeUndone(t *testing.T) {
 	for _, old := range []*client.Client{again.owner, again.owner.WithToken(second)} {
 		failure(t, 401, old.Backup(ctx, new(bytes.Buffer)))
 	}
+	require.Eventually(t, func() bool { return !again.Proposer().Starting() }, time.Minute, 10*time.Millisecond)
 	file(t, again.operator, "g", plan(pad(1)))
 }
 
