@@ -271,6 +271,7 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 		return nil, err
 	}
 	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
+	options.PlainOverlap = config.Scenario == sim.StandardHub
 	if config.Scenario == sim.Nation {
 		options.RoundTrip += f.network.Unequal
 	}

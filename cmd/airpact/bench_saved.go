@@ -37,7 +37,7 @@ func (f *benchFlags) validateSaved(scenario string) error {
 	switch {
 	case scenario == sim.Echo && preloads:
 		return errors.New("echo has no pool to preload")
-	case scenario != "neighbours" && scenario != "f3548":
+	case scenario != "neighbours" && scenario != "f3548" && scenario != sim.StandardHub:
 		return nil
 	case schedules || preloads:
 		return fmt.Errorf("%s takes no saved schedule or preload", scenario)

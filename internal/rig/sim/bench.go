@@ -55,7 +55,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	} else if err := requireEmpty(ctx, config, target.Providers); err != nil {
 		return nil, err
 	}
-	if config.Scenario == "f3548" {
+	if config.Scenario == "f3548" || config.Scenario == StandardHub {
 		return benchStandard(ctx, config, target)
 	}
 	if config.Case == dishonest || config.Case == dishonestLeader {

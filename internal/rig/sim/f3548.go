@@ -81,9 +81,13 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 	}
 	defer base.close()
 	l := &standardLoad{Load: base, history: standardHistory{began: time.Now()}}
+	setUp := l.setUp
+	if config.Scenario == StandardHub {
+		setUp = l.setUpRace
+	}
 	if l.usses, err = base.newUSSes(); err != nil {
 		return nil, err
-	} else if err := l.setUp(ctx); err != nil {
+	} else if err := setUp(ctx); err != nil {
 		return nil, err
 	}
 	resume, err := l.clearTheWay()

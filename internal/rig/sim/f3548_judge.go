@@ -53,6 +53,8 @@ type standardHistory struct {
 	began   time.Time
 	queries []standardQuery
 	notices []noticeSums
+	// mayOverlap says that the pool has plain_overlap.
+	mayOverlap bool
 
 	mu       sync.Mutex
 	refusals []standardRefusal
@@ -135,7 +137,7 @@ func (h *standardHistory) judge(ctx context.Context, intents []intent) *check.Re
 	h.report.Writes, h.report.Refusals, h.report.Queries = h.report.Writes+len(h.refusals), len(h.refusals), len(h.queries)
 	workers := runtime.GOMAXPROCS(0)
 	_ = inParallel(ctx, workers, func(_ context.Context, first int) error { // It has no error to give.
-		for i := first; i < len(all); i += workers {
+		for i := first; i < len(all) && !h.mayOverlap; i += workers {
 			j.checkExclusive(all[i])
 		}
 		for i := first; i < len(h.refusals); i += workers {

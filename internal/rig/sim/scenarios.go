@@ -52,6 +52,7 @@ func Scenarios() []Scenario {
 		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
 		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},
 		{"f3548", "the peak through the ASTM F3548 API", usual, nil, nil},
+		{StandardHub, "16 standard clients rewrite intents that overlap at one hub, in place of the peak", usual, nil, []class{hub}},
 		{"f3548-fanout", "10,000 standard subscriptions on the busiest hub", usual, setUpStandardFanout, nil},
 	}
 }
