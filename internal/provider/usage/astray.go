@@ -58,9 +58,9 @@ func (m *Meter) countOffNominal(ctx context.Context, subject string, id index.ID
 	if err != nil {
 		return nil, err
 	}
-	c := access.Caller{Operator: operator.Name, Limits: client.Limits{HeldKm2Hours: operator.Limits.HeldKm2Hours}, Suspended: operator.Suspended}
+	c := access.Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}
 	if beyondPlan > sparedM2Hours {
-		return m.countIntent(ctx, c, id, 1, plan) // It may go as far past the limit as an emergency.
+		return m.countIntent(ctx, c, client.Limits{HeldKm2Hours: c.Limits.HeldKm2Hours}, id, 1, plan) // It may go as far past the limit as an emergency.
 	}
 	if e != nil {
 		has, _ := index.Held(m.index.Whole(e).Plan)

@@ -86,6 +86,8 @@ type holds struct {
 	// changed says that some hold may soon be dropped or released, and not only by its age.
 	changed  bool
 	lookedAt time.Time
+	// snapshots counts those that the book has loaded. The index has been fresh since the first caughtUp of them.
+	snapshots, caughtUp int
 
 	// astray is this node's alone, and needs the lock of its tally.
 	astray []*astrayHold
@@ -136,12 +138,14 @@ func (h *holds) sum(operator string) share {
 func (m *Meter) watchHolds() (stop func()) {
 	h := &m.tally.holds
 	h.byKey, h.byOperator, h.standing = map[string]*hold{}, map[string]*operatorHolds{}, map[string][]*standingHold{}
+	h.caughtUp = 1 // Every watch begins with a Reset, and a node that starts waits for its index anyway.
 	return m.book.Watch(holdsPrefix, func(e book.Event) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		var release holdRelease
 		switch {
 		case e.Reset: // A book that cannot be read stops the node.
+			h.snapshots++
 			_ = m.book.Scan(book.Prefix(holdPrefix), func(key string, value []byte) bool { h.add(key, value, 0); return true })
 			for _, own := range h.standing { // The book may have lost them.
 				for _, s := range own {
@@ -156,6 +160,29 @@ func (m *Meter) watchHolds() (stop func()) {
 			h.release(release)
 		}
 	})
+}
+
+// skipped reports whether a snapshot of the book may have skipped holds whose outcomes the index does not show yet.
+func (h *holds) skipped() (snapshots int, may bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.snapshots, h.snapshots > h.caughtUp
+}
+
+// showSkipped returns once the index shows the outcomes of the holds that snapshots have skipped.
+func (m *Meter) showSkipped(ctx context.Context) error {
+	h := &m.tally.holds
+	snapshots, may := h.skipped()
+	if !may {
+		return nil
+	}
+	if err := m.logs.Fresh(ctx); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.caughtUp = max(h.caughtUp, snapshots)
+	return nil
 }
 
 // release needs mu.
@@ -282,6 +309,10 @@ func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, prio
 		m.releaseHolds(key)
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
+	if err := m.showSkipped(ctx); err != nil {
+		m.releaseHolds(key)
+		return nil, err
+	}
 	if m.isFarFromLimits(c) {
 		return release, nil
 	}
@@ -297,6 +328,9 @@ func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, prio
 		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, underWay{}) == nil:
 			err = nil
 		case m.checkLimits(c, id, priority, asked, underWay{byFlight: others.byFlight}) == nil:
+			if priority > 0 || m.isInAir(id) { // These cannot wait for a dead node's hold to lapse.
+				return release, nil
+			}
 			err = errRoomInDoubt
 		}
 		if err != nil {

@@ -16,6 +16,13 @@ import (
 // CountFiling counts a filing against its operator's limits until release is called, or
 // refuses it. It may take the operator no further past a limit than it already is.
 func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
+	return m.countWithin(ctx, c, c.Limits, id, priority, plans)
+}
+
+// countWithin is CountFiling for a filing that only some of its caller's limits may bind.
+func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority int, plans []*geo.Plan) (release func(), err error) {
+	isSpared := binding != c.Limits
+	c.Limits = binding
 	asked, err := m.weighFiling(ctx, c, id, priority, plans)
 	if err != nil {
 		return nil, err
@@ -25,6 +32,9 @@ func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, p
 	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
 	if err := m.proposer.AwaitPresent(ctx); err != nil {
 		return nil, fail.Explain(err)
+	}
+	if isSpared { // Its standing hold would take all of a limit that binds the operator's other filings.
+		return m.takeHold(ctx, c, id, priority, asked)
 	}
 	if release, err := m.drawOnStanding(ctx, c, asked); release != nil || err != nil {
 		return release, err
@@ -126,11 +136,16 @@ func (m *Meter) RefuseSuspended(ctx context.Context, c access.Caller, id index.I
 	if err := m.logs.Fresh(ctx); err != nil {
 		return err
 	}
-	if e := m.index.Get(id); e != nil && m.Counts(e) && e.InAir(m.proposer.Time()) {
+	if m.isInAir(id) {
 		return nil
 	}
 	return fail.New(http.StatusForbidden, "suspended",
 		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
+}
+
+func (m *Meter) isInAir(id index.ID) bool {
+	e := m.index.Get(id)
+	return e != nil && m.Counts(e) && e.InAir(m.proposer.Time())
 }
 
 // OverLimit refuses a request that would take an operator past one of its limits.

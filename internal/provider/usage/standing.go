@@ -9,7 +9,8 @@ package usage
 //
 // So a standing hold counts for more than its filings take, and must never be why a filing is refused.
 // A filing that is near a limit takes a hold of its own. Every node that sees such a hold closes its standing
-// holds for that operator, and the filing waits for their release if it needs their room.
+// holds for that operator, and the filing waits for their release if it needs their room. If a node stays silent,
+// an emergency or a drone in the air takes that room all the same.
 
 import (
 	"context"
@@ -86,6 +87,9 @@ func partOf(l client.Limits, numerator, denominator int64) share {
 
 // isFarFromLimits reports whether a caller's live flights and all of its holds leave a quarter of each limit free.
 func (m *Meter) isFarFromLimits(c access.Caller) (far bool) {
+	if _, may := m.tally.holds.skipped(); may {
+		return false
+	}
 	held := m.tally.holds.sum(c.Operator) // This comes first, so that none passes unseen from the holds to the index.
 	m.withTally(func(u *tally) {
 		held = held.plus(u.byOperator[c.Operator], +1)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -53,13 +54,14 @@ func (m *Meter) CountIntent(ctx context.Context, subject string, id index.ID, st
 	if err != nil {
 		return nil, err
 	}
+	binding := c.Limits
 	if e := m.index.Get(id); e != nil && state == index.Activated && e.InAir(m.proposer.Time()) && m.OperatorOfIntent(id) == c.Operator {
-		c.Limits.Flights = 0 // Others may have taken its place while it was off nominal.
+		binding.Flights = 0 // Others may have taken its place while it was off nominal.
 	}
-	return m.countIntent(ctx, c, id, priority, plan)
+	return m.countIntent(ctx, c, binding, id, priority, plan)
 }
 
-func (m *Meter) countIntent(ctx context.Context, c access.Caller, id index.ID, priority int, plan *geo.Plan) (release func(), err error) {
+func (m *Meter) countIntent(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority int, plan *geo.Plan) (release func(), err error) {
 	anothers := func() bool { return m.index.Get(id) != nil && m.OperatorOfIntent(id) != c.Operator }
 	if anothers() {
 		if err := m.logs.Fresh(ctx); err != nil {
@@ -69,7 +71,7 @@ func (m *Meter) countIntent(ctx context.Context, c access.Caller, id index.ID, p
 	if anothers() {
 		id = index.ID(uuid.New()) // The write is granted only if that entry has gone, and then it is a new one.
 	}
-	return m.CountFiling(ctx, c, id, priority, plan)
+	return m.countWithin(ctx, c, binding, id, priority, []*geo.Plan{plan})
 }
 
 // OperatorOfIntent returns the operator of one of this provider's standard intents, or "".

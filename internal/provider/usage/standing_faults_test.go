@@ -1,0 +1,73 @@
+package usage_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func TestADeadNodesStandingHoldStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) {
+	for _, urgency := range []string{"emergency", "in the air"} {
+		t.Run(urgency, func(t *testing.T) {
+			inPool(t, twoNodes, func(w world) {
+				a, b := w.Node("alpha-1"), w.Node("alpha-2")
+				acme := provider.Caller{Operator: "acme", MaxPriority: 1, Limits: access.DefaultLimits}
+				w.file(b, acme, "flying", w.request(0.01))
+				flying, err := b.Activate(w.ctx(), acme, "flying", "")
+				require.NoError(w, err)
+				b.Kill()
+				acme.Limits.HeldKm2Hours = 10 // The standing hold alone is now past the room for emergencies.
+				w.refused(503, a, acme, "ordinary", w.request(0.02))
+
+				id, asked := "flying", replacing(flying, &provider.Request{})
+				if urgency == "emergency" {
+					id, asked = "rescue", &provider.Request{Priority: 1}
+				}
+				asked.Plan = w.plan(0, 500*time.Hour, 0.01)
+				w.refused(403, a, acme, id, asked)
+				asked.Plan = w.plan(0, 2*time.Hour, 0.01)
+				w.file(a, acme, id, asked)
+			})
+		})
+	}
+}
+
+func TestAWriteThatIsSparedALimitSetsNoneOfItAside(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		limits := client.Limits{Flights: 1000, HeldKm2Hours: 20_000}
+		require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "f3548:uss", client.OperatorSettings{Limits: limits})))
+		release, err := b.CountOffNominal(w.ctx(), "uss", index.ID{1}, w.plan(0, 4000*time.Hour, 0.01))
+		require.NoError(w, err)
+		release()
+		b.Kill()
+		require.NoError(w, errorOf(a.CountIntent(w.ctx(), "uss", index.ID{2}, index.Accepted, 0, w.plan(0, time.Hour, 0.02))))
+	})
+}
+
+func TestANodeThatSkipsHoldsByASnapshotStillCountsTheirFlights(t *testing.T) {
+	for _, c := range []provider.Caller{mayHaveTwo, mayHaveMany} {
+		t.Run(fmt.Sprint(c.Limits.Flights), func(t *testing.T) {
+			inPool(t, twoNodes, func(w world) {
+				a, b := w.Node("alpha-1"), w.Node("alpha-2")
+				w.wait(5 * time.Second)
+				w.file(b, provider.Caller{Operator: "other", Limits: c.Limits}, "f", w.request(0.05))
+				b.IndexLog.Lag(true)
+				b.BookLog.Lag(true)
+				for i := range c.Limits.Flights {
+					w.file(a, c, fmt.Sprint(i), w.slot(i))
+				}
+				w.wait(60 * time.Millisecond)
+				b.TakeBookOf(w, a)
+				w.refused(403, b, c, "more", w.slot(300))
+			})
+		})
+	}
+}
