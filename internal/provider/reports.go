@@ -159,6 +159,10 @@ func (p *Provider) seemsToNeedWrite(e *index.Entry, r report) (Tracking, *index.
 		return Tracking{}, nil
 	case p.proposer.Starting(), !p.proposer.HasPresent():
 		return Tracking{}, nil
+	// A node whose log always comes 15 s late believes its stale present. It would take a true date
+	// for a false one, and judge the drone by where it should have been 15 s ago.
+	case p.clock().UnixMicro() > p.index.Present()+index.ClockLead:
+		return Tracking{}, nil
 	}
 	t, sight, needed, _ := p.judgeReport(e, r) // One that is refused is not needed.
 	if !needed || t.Doubt != "" {
