@@ -214,7 +214,12 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return false, err
 	}
 	anyones := operator == everyOperator || strings.HasPrefix(operator, access.LostCredential)
-	if err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == operator }); err != nil {
+	lineage := p.Lineage()
+	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == operator })
+	if err == nil {
+		err = p.watchWithdrawn(ctx, operator, unfiled)
+	}
+	if err != nil {
 		return false, err
 	}
 	flights, err := p.sealedFlights(ctx)
@@ -268,7 +273,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 			return false, err
 		}
 	}
-	if len(stale) > 0 {
+	if len(stale) > 0 || lineage.ended() {
 		return true, nil
 	}
 	return p.dropOrder(ctx, key, nonce)

@@ -2,6 +2,7 @@ package provider
 
 // This file watches new seals until they are certified. A fork can undo them, and so bring back the
 // passes and end secrets that a revocation took away. The revocation's work is then ordered again.
+// So it is if a fork lets in a filing that the revocation saw refused or fenced, whose answer may have a pass.
 
 import (
 	"context"
@@ -17,7 +18,7 @@ import (
 // watchedSealsPrefix and a nonce hold the JSON of a withdrawal.
 const watchedSealsPrefix = "v1w"
 
-// withdrawal is what one Reseal takes away.
+// withdrawal is what one Reseal takes away, or some filings that a revocation has kept out.
 type withdrawal struct {
 	// Pending is what follows resealPrefix in the key of the record that asked for it.
 	Pending string
@@ -28,30 +29,51 @@ type withdrawn struct {
 	ID      index.ID
 	Seal    uint64
 	EndHash []byte
+	// Basis is that of the attempt that filed the plan, or 0 if there is none.
+	Basis uint64 `json:",omitempty"`
+	// Unfiled says that this attempt had added no flight, so its seal is not known.
+	Unfiled bool `json:",omitempty"`
 }
 
 // watchSeals must come before a Reseal is ordered.
 func (p *Provider) watchSeals(ctx context.Context, pending string, batch []index.Resealed) error {
-	w := withdrawal{Pending: pending}
+	var flights []withdrawn
 	for _, f := range batch {
 		for _, e := range append(p.index.Hazards(f.ID), p.index.Get(f.ID)) {
 			if e != nil && e.EndHash != [32]byte{} {
-				w.Flights = append(w.Flights, withdrawn{f.ID, f.Was, e.EndHash[:]})
+				flights = append(flights, withdrawn{ID: f.ID, Seal: f.Was, EndHash: e.EndHash[:], Basis: f.PlannedOn})
 				break
 			}
 		}
 	}
-	value, err := json.Marshal(w)
-	if err != nil {
-		return err
+	return p.watchWithdrawn(ctx, pending, flights)
+}
+
+func (p *Provider) watchWithdrawn(ctx context.Context, pending string, flights []withdrawn) error {
+	for batch := range slices.Chunk(flights, index.MaxReseals) {
+		value, err := json.Marshal(withdrawal{pending, batch})
+		if err == nil {
+			err = p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: watchedSealsPrefix + rand.Text(), Value: value}}, Urgent: true})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: watchedSealsPrefix + rand.Text(), Value: value}}, Urgent: true})
+	return nil
+}
+
+// names reports whether a flight has the seal that was withdrawn.
+func (f withdrawn) names(e *index.Entry) bool {
+	if f.Unfiled {
+		return e.PlannedOn == f.Basis
+	}
+	return e.Seal == f.Seal
 }
 
 // isBack reports whether a withdrawn pass or secret works.
 func (p *Provider) isBack(f withdrawn) bool {
 	e := p.index.Get(f.ID)
-	sealed := e != nil && p.owns(e) && e.Seal == f.Seal
+	sealed := e != nil && p.owns(e) && f.names(e)
 	return sealed && !e.State.Closed() || slices.ContainsFunc(p.index.Hazards(f.ID), func(hazard *index.Entry) bool {
 		return hazard.EndHash != [32]byte{} && (sealed || slices.Equal(hazard.EndHash[:], f.EndHash))
 	})
@@ -88,9 +110,10 @@ func (p *Provider) reviewWithdrawal(ctx context.Context, key string, w withdrawa
 		return err
 	}
 	txn := book.Txn{Deletes: []string{key}, Urgent: true}
+	mayReturn := slices.ContainsFunc(w.Flights, func(f withdrawn) bool { return f.Basis != 0 && p.mayYetFile(f.ID, f.Basis) })
 	if slices.ContainsFunc(w.Flights, p.isBack) {
 		txn.Puts = orderReseal(w.Pending)
-	} else if certified, err := lineage.AllCertified(); !certified {
+	} else if certified, err := lineage.AllCertified(); mayReturn || !certified {
 		return err
 	}
 	return p.book.Do(ctx, txn)

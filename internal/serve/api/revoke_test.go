@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -115,6 +116,24 @@ func TestNoPartOfALongAnswerGoesToARevokedCredential(t *testing.T) {
 	h.far.BookLog.Lag(true)
 	require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
 	failure(t, 401, errOf(h.QueryPage(t.Context(), client.QueryRequest{Area: pad(1).Area()})))
+}
+
+func TestAFilingWhoseDraftARevocationOvertakesGetsNoPass(t *testing.T) {
+	t.Parallel()
+	h := newHolder(t)
+	var once sync.Once
+	h.far.BookLog.Intercept(func(data []byte) providertest.Fate {
+		if bytes.Contains(data, []byte("overtaken")) {
+			once.Do(func() {
+				h.far.BookLog.Lag(true)
+				assert.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
+			})
+		}
+		return providertest.Deliver
+	})
+	flight, err := h.File(t.Context(), "overtaken", plan(pad(1)))
+	require.NoError(t, err, "it has taken effect")
+	require.Empty(t, flight.Pass+flight.EndSecret)
 }
 
 func TestARequestThatARevocationOvertakesGetsNoPass(t *testing.T) {
