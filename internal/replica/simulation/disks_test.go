@@ -197,14 +197,19 @@ func (n *node) flipBit() (undo func()) {
 	require.NoError(n.w.t, err)
 	data, err := io.ReadAll(file)
 	require.NoError(n.w.t, err)
-	at, bit := n.w.rand.IntN(len(bytes.TrimRight(data, "\x00"))), byte(1)<<n.w.rand.IntN(8)
+	offsets, bit := disk.Aim(data, n.w.rand.Float64()), byte(1)<<n.w.rand.IntN(8)
+	if n.w.rand.IntN(10) == 0 { // Only a scrub finds a flip in the spare alone.
+		offsets = []int{n.w.rand.IntN(len(bytes.TrimRight(data, "\x00")))}
+	}
 	flip := func() {
-		data[at] ^= bit
-		_, err := file.WriteAt(data[at:at+1], int64(at))
-		require.NoError(n.w.t, errors.Join(err, file.Sync()))
+		for _, at := range offsets {
+			data[at] ^= bit
+			_, err := file.WriteAt(data[at:at+1], int64(at))
+			require.NoError(n.w.t, errors.Join(err, file.Sync()))
+		}
 	}
 	flip()
-	n.w.logf("flip byte %d of %s at %s", at, name, n.name)
+	n.w.logf("flip bytes %d of %s at %s", offsets, name, n.name)
 	return flip
 }
 

@@ -176,10 +176,11 @@ func (c *cluster) flipBit(pattern string, share float64) error {
 		path := paths[(pick%uint64(len(paths))+uint64(i))%uint64(len(paths))]
 		data, _ := os.ReadFile(path) // a folder reads as empty
 		if written := len(bytes.TrimRight(data, "\x00")); written > 0 {
-			start := min(disk.RecordsStart(data), written-1) // Most of a short segment is its spare, where a flip harms nothing.
-			at := start + int(place*float64(written-start))
-			data[at] ^= 1 << bit
-			c.journal.say("  %s, byte %d of %d", path[len(c.pool.Dir)+1:], at, written)
+			offsets := disk.Aim(data, place)
+			for _, at := range offsets {
+				data[at] ^= 1 << bit
+			}
+			c.journal.say("  %s, bytes %d of %d", path[len(c.pool.Dir)+1:], offsets, written)
 			return os.WriteFile(path, data, 0o600)
 		}
 	}
