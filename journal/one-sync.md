@@ -90,3 +90,15 @@ Dropping the rule would have left unsynced records unguarded. So a record now ha
 That hole was real, but the guess was probably wrong: four of the next 5,000 schedules failed. All five records began 56 to 155 bytes before the end of a block. The test's chain hashes are zeros but for one byte, so such a tear can take away exactly one set bit. No checksum tells that from a flip. The spare does, so such a record is now cut off unless the spare vouches for it (`TestATearThatLosesOnlyOneBitIsCutOff`).
 
 `spare_test.go` tries every subset of a sync's sectors unwritten, and each sector stale, zeroed, misplaced, noise or flipped, alone and with harm to its copy. Six changes to the rule were made on purpose, and each failed a test.
+
+## What a review found
+
+A second reader asked whether either of the two corners above weakens a promise.
+
+**A lost sector, beside a stale sector of the copy, does not.** The stale sector must hold some of the same bytes as the lost one, or the two copies mend each other (`TestAStaleSectorOfTheCopyCostsNothingWhileTheRecordsHaveItsBytes`). And a disk that takes back a synced sector is an old disk, which has its own budget. Flipped and garbled sectors, which any number of nodes may have, are never silent.
+
+**A flip of a sector's only set bit did.** That rule is sound only if the spare vouches for every confirmed record. But a start keeps whole records whose sync never ended, and syncs them. Its node may confirm those with no further append, and nothing vouched for them. Such a flip then cut the record off with no error. So did a lost sector, and the note had that hole too, since a start never wrote it.
+
+A start now writes an empty copy after such records, which costs one sync after some crashes. `TestAStartVouchesForTheRecordsThatItKeeps` failed for both harms, and `TestNoTearOfAStartLooksLikeDamage` tears that write. A segment of an earlier format has no spare, and is left as it was.
+
+**The fault runs had become gentler.** The simulation's flips could land in the idle spare, those of `airpact chaos` could no longer hit a segment's head, and in both a flip in the last records was mended from the copy. `disk.Aim` now picks a byte of the head or the records, with its copy. `TestEveryAimedFlipIsDamage` checks that. 150 seeds of `TestDiskSchedules` passed with it.

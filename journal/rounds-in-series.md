@@ -28,7 +28,7 @@ A standing hold is an ordinary hold, so the argument for the limit is unchanged.
 
 These still wait for one write: an operator's first filing at a node in 10 to 20 s, one that asks for over a 128th of a limit, and all of an operator that is past three quarters of a limit. Such a filing's own hold makes every node give back its standing holds, so the operator can reach its limit exactly.
 
-The price is that a dead node's standing hold counts for 40 s, and nobody knows what was drawn on it. A filing that only this is in the way of gets 503, and never 403. A node that is stopped gives its holds back.
+The price is that a dead node's standing hold counts for 40 s, and nobody knows what was drawn on it. An ordinary filing that only this is in the way of gets 503, and never 403. A node that is stopped gives its holds back.
 
 ## Details that a change leaves alone
 
@@ -104,6 +104,24 @@ Profiles of all 15 nodes at scale 0.2, for 12 s on a busy machine, after the sta
 I had expected the tracker, news and timelines to matter. The tracker and the timelines were 0.4% together, and all reads of the book 1.1%: `checkTold` 0.33%, `lookInArchive` 0.12% and `HasStep` 0.05%. Only the first was removed. The gap is spread over reports, their entries in the log, and a stream for each operator. History's work comes once a minute, and probably fell in only one of the two profiles. A node unpacks a whole page for each peer that asks for its signatures.
 
 `File` is still about 440 µs a plan there. About half of that is handing its commands to the two logs.
+
+## What a review found
+
+A second reader found five faults by reading, and each test below failed before its fix. No fix adds a round to a usual request.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A node whose log always came 15 s late believed its stale present, and so judged a report at that time. It logged a punctual drone as astray, and a late one as conforming. The premise did not help, since the flight had not changed | A node skips the read round only while its present is within 2 s of its clock | `TestANodeThatTrailsJudgesAReportAtItsTrueTime` |
+| A fork undid a revocation's fence, and the filing then landed at a node that had heard of neither. Its pass went on working | The revocation notes such attempts in the book, beside the seals that it withdraws. If one lands, the seals are made again | `TestAFilingWhoseFenceAForkUndoesLosesItsPass` |
+| After a limit was lowered, a dead node's standing hold was larger than the room for emergencies, which got 503 for 40 s. A drone in the air has no such room, so it met this at any full limit | Both take that room after the usual wait of 1 s | `TestADeadNodesStandingHoldStopsNoEmergencyAndNoDroneInTheAir` |
+| Some standard intents are spared a limit. Their standing hold was then a 64th of no limit at all. If its node died, all of the subject's filings got 503 | Such a write takes a hold of its own | `TestAWriteThatIsSparedALimitSetsNoneOfItAside` |
+| A node that loaded a snapshot of the book never saw the holds in between. While its index lagged, it let an operator pass its limit. Single holds had this fault too | The first filing after a snapshot takes a read round of the pool | `TestANodeThatSkipsHoldsByASnapshotStillCountsTheirFlights` |
+
+For the fork, the first idea was to replace any seal that does not name the latest revocation. But a colleague's filing that is fenced tries again with its first seal, so its good pass would have stopped a second after its answer. So the note names the attempt's basis. As with any seal that a fork brings back, the pass works until the duty's next turn or two, of a second each.
+
+Letting an emergency through has a price. If the silent node is alive, what it has drawn may still land, and pass the limit by at most its standing holds. The alternative was to leave a drone without sky in order to keep a quota exact.
+
+No fault was found in the details, which 200 seeds of `TestAFlightHasItsOwnDetailsThroughLostDraftsAndLateSweeps` also tried. Subscriptions, the names of marks, the sieve and the shared barrier of bulk reports were only read.
 
 ## What is left
 
