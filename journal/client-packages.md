@@ -15,6 +15,20 @@ All calls to a node share one probe, and any answer counts as one, so a busy cli
 
 A stream that is quiet needs four probes a second. That is cheap for one dispatcher's flags, and would be 40,000 a second for 10,000 subscribers, so a stream of an area keeps its 12 s. The Go client also waits when it issues a credential, since a repeat issues another.
 
+## Bursts
+
+At first neither package limited its calls, so that a probe would never wait. A review then filed a day's flights in one `gather`. The client fell behind its own connections, each try ran out its 6 s, and each was sent again. These are single runs against a real pool, on a busy machine:
+
+| Filings at once | Limit | Requests | Unknown outcomes | Took |
+|---|---|---|---|---|
+| Python, 2,000 | None | 7,866 | 1,055 | 42 s, and 37 s of CPU |
+| | 64 | 2,064 | 0 | 12 s, and 8.8 s of CPU |
+| | **32** | 2,032 | 0 | 9 s, and 6.5 s of CPU |
+| TypeScript, 5,000 | None | 18,128 | 0 | 22 s |
+| | **128** | 5,128 | 0 | 8 s |
+
+The limit is on calls and not on connections, so a probe still never waits, and waiting uses none of a try's 6 s. Calls for drones in the air have places of their own. The cost is that one Python client makes at most 320 filings a second if each takes 100 ms.
+
 ## Python's two forms
 
 | Option | Why not |

@@ -92,6 +92,29 @@ class Timing(unittest.TestCase):
         for round_trip in (0.001, 0.2, 1.5):
             simulate(calls(round_trip))
 
+    def test_a_burst_is_sent_once_and_holds_up_no_report(self) -> None:
+        sent = busy = 0
+
+        async def answer(_: httpx.Request) -> httpx.Response:
+            nonlocal sent, busy
+            sent, busy = sent + 1, busy + 1
+            try:
+                await asyncio.sleep(0.005 * busy)  # Each call slows the others.
+            finally:
+                busy -= 1
+            return httpx.Response(200, json={})
+
+        async def calls() -> None:
+            sky = AsyncClient("https://a.invalid", "t", transport=httpx.MockTransport(answer))
+            burst = asyncio.gather(*(sky.request("PUT", "/v1/flights/f") for _ in range(2000)))
+            await asyncio.sleep(0.1)
+            await sky.request("POST", "/v1/flights/f/positions")
+            self.assertLess(now(), 1)
+            await burst
+
+        simulate(calls())
+        self.assertEqual(sent, 2001)
+
     def test_a_call_that_runs_out_of_time_says_whether_it_may_have_landed(self) -> None:
         async def call(method: str, failure: Exception, raised: type[Exception]) -> None:
             def fail(_: httpx.Request) -> httpx.Response:

@@ -2,6 +2,7 @@
 
 import { ApiError, OutcomeUnknown, Refused, Unreachable } from "./errors.js";
 import { attemptMs, type Node, Nodes, sleep } from "./nodes.js";
+import { Turns } from "./turns.js";
 import type { Obstacles } from "./types.js";
 
 export const needsBasis = 425;
@@ -24,6 +25,9 @@ export interface Call {
   streams?: boolean;
   signal?: AbortSignal;
 }
+
+/** Says whether a call is for a drone in the air, and so must not wait behind a burst of filings. */
+const isUrgent = ({ streams, headers, path }: Call) => streams || headers?.["If-Match"] !== undefined || /\/(positions|declare)$/.test(path);
 
 /** A node's answer. `text` is its body, unless that is a stream, which lasts until `connection` is aborted. */
 export interface Answer {
@@ -107,6 +111,8 @@ export function tie(signal: AbortSignal | undefined, connection: AbortController
 export class Caller {
   readonly nodes: Nodes;
   readonly #basis = new Basis();
+  readonly #turns = new Turns();
+  readonly #urgentTurns = new Turns();
 
   constructor(
     urls: readonly string[],
@@ -119,16 +125,16 @@ export class Caller {
 
   /** Returns a successful answer. */
   async send(call: Call): Promise<Answer> {
-    const tries = new Tries(call);
-    const outcome = await this.#persist(tries);
+    const tries = new Tries(call), until = performance.now() + this.retryForMs;
+    const outcome = await (isUrgent(call) ? this.#urgentTurns : this.#turns).take(() => this.#persist(tries, until), call.signal);
     if ("response" in outcome) return outcome;
     const { cause } = outcome;
     if (cause instanceof ApiError && (verdicts.includes(cause.status) || !tries.unknown)) throw cause;
     throw new (tries.unknown ? OutcomeUnknown : Unreachable)(`${call.method} ${call.path}: ${String(cause)} ${codeOf(cause)}`.trim(), { cause });
   }
 
-  async #persist(tries: Tries): Promise<Answer | { cause: unknown }> {
-    const until = performance.now() + this.retryForMs, { signal, streams = false } = tries.call;
+  async #persist(tries: Tries, until: number): Promise<Answer | { cause: unknown }> {
+    const { signal, streams = false } = tries.call;
     let cause: unknown;
     for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
       for (const node of this.nodes.inOrder(streams)) {

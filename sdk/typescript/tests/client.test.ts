@@ -64,6 +64,23 @@ await test("a busy node is not left, however slow the link", async () => {
   }
 });
 
+await test("a burst is sent once, and holds up no report", async () => {
+  let sent = 0, busy = 0;
+  const send: typeof fetch = async (_, init) => {
+    sent++;
+    await wait(5 * ++busy, init?.signal).finally(() => busy--); // Each call slows the others.
+    return new Response("{}");
+  };
+  const sky = new Client("https://a.invalid", "token", { fetch: send }), stop = new AbortController();
+  const burst = Promise.allSettled(Array.from({ length: 2000 }, () => sky.cancel("f")));
+  const givenUp = sky.query({ polygon: [] }, stop);
+  stop.abort(new Error("enough"));
+  assert.equal(await simulate(assert.rejects(givenUp, /enough/)), 0);
+  assert.ok((await simulate(sky.request("POST", "/v1/flights/f/positions"))) < 1000);
+  await simulate(burst);
+  assert.equal(sent, 2001);
+});
+
 await test("a call that runs out of time says whether it may have landed", async () => {
   const cases = [["PUT", "ECONNRESET", OutcomeUnknown], ["PUT", "ECONNREFUSED", Unreachable], ["GET", "ECONNRESET", Unreachable]] as const;
   for (const [method, code, thrown] of cases) {

@@ -22,6 +22,8 @@ VERDICTS = (404, 409, 410, 412, 428)
 # This is well within the ten seconds for which the pool honours a basis.
 BASIS_LIFE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.025, 2.0
+# More calls than this wait their turn. Thousands at once would time out behind each other, and each be sent again.
+CALLS_AT_ONCE = 32
 
 
 def worth_repeating(status: int) -> bool:
@@ -40,6 +42,11 @@ class Call:
     @property
     def writes(self) -> bool:
         return self.method != "GET" and self.path not in ("/v1/query", "/v1/check", "/v1/route", "/v1/history")
+
+    @property
+    def is_urgent(self) -> bool:
+        """Says whether it is for a drone in the air, and so must not wait behind a burst of filings."""
+        return self.streams or "If-Match" in self.headers or self.path.endswith(("/positions", "/declare"))
 
 
 class _Tries:
@@ -120,11 +127,13 @@ class Caller:
         self.nodes = Nodes(urls, http)
         self._token, self._retry_for_s, self._http = token, retry_for_s, http
         self._basis = _Basis()
+        self._turns, self._urgent_turns = asyncio.Semaphore(CALLS_AT_ONCE), asyncio.Semaphore(CALLS_AT_ONCE)
 
     async def send(self, call: Call) -> tuple[httpx.Response, Node]:
         """Returns a successful answer, and the node that gave it."""
-        tries = _Tries(call)
-        outcome = await self._persist(tries)
+        tries, until = _Tries(call), now() + self._retry_for_s
+        async with self._urgent_turns if call.is_urgent else self._turns:
+            outcome = await self._persist(tries, until)
         if not isinstance(outcome, Exception):
             return outcome
         if isinstance(outcome, ApiError) and (outcome.status in VERDICTS or not tries.unknown):
@@ -132,8 +141,8 @@ class Caller:
         reason = f"{call.method} {call.path}: {outcome!r}"
         raise (OutcomeUnknown(reason) if tries.unknown else Unreachable(reason)) from outcome
 
-    async def _persist(self, tries: _Tries) -> tuple[httpx.Response, Node] | Exception:
-        until, pause = now() + self._retry_for_s, FIRST_PAUSE_S
+    async def _persist(self, tries: _Tries, until: float) -> tuple[httpx.Response, Node] | Exception:
+        pause = FIRST_PAUSE_S
         error: Exception
         while True:
             for node in self.nodes.in_order(tries.call.streams):
