@@ -60,6 +60,24 @@ A program is known by its release's name and its newest version. The first test 
 
 The first recorded logs failed under the properly gated next release. One log ended in a gate, which the recording program stopped at and the next one passed. Such logs are now left out.
 
+## A second reader's trials
+
+Each ran once on real processes, and none is kept as a test. None gave a wrong answer or a false divergence.
+
+| Trial | What happened |
+|---|---|
+| The book's hash, after an upgrade from 280435f with one sibling far behind, a kill, an empty disk, a repair, a power cut, a new node and a restore | Siblings always agreed |
+| A live copy of the leader forks the pool, and the side with the gate loses. A straggler is on either side, or there is none | The gate was offered again and passed. No book passed its own before that was certified |
+| 520 F3548 intents, 84 plans over 12,000 volumes, and a drone's reports, across a gate in a pool of three | All succeeded |
+| Pools of one and two roll forward, back and forward under judged load | No request failed |
+| A straggler holds the seat in a pool of one | The pool stopped until it was upgraded |
+| A whole provider of three straggles, and upgrades one node | That node served after 3 s, and did not certify without the old seat's word |
+| One of its stragglers is then down, and the other reboots | The book waited until that one was upgraded, since a straggler cannot ask the pool for its holders |
+
+The guide had promised more than the last three give, and now says so.
+
+We expected a failed store's zero hash to outvote a healthy sibling. It cannot, since a zero is neither sent nor compared.
+
 ## Not done
 
 - Segments, backups and pages of history take their numbers from package `versions`, but their writers are not yet told the version in force. The first release that changes one must pass it down.
