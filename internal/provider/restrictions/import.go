@@ -39,6 +39,8 @@ var (
 	errOvertaken = failure(http.StatusPreconditionFailed, "wrong_token",
 		"the set may have been changed since this import began, by another import or by hand; "+
 			"nothing was changed, so import this edition again only if it should replace what stands")
+	errOtherFile = failure(http.StatusGatewayTimeout, "outcome_unknown",
+		"an earlier try of this call imported zones that differ from this file's; to put this file in force, import it under a new key")
 	errNotStaged = failure(http.StatusServiceUnavailable, "no_majority",
 		"this node could not get the zones to the pool; nothing has changed, so try again or use another node")
 )
@@ -161,7 +163,7 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		last := m.index.LastChange(m.authority, m.set)
 		diff := m.compare(file)
 		if !last.YieldsTo(m.since, m.index.Present()) { // Any try of this call that has switched is such a change.
-			return m.answerOvertaken(ctx, diff)
+			return m.answerOvertaken(ctx, diff, last)
 		}
 		if err := diff.checkDate(file); err != nil {
 			return nil, err
@@ -178,11 +180,14 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 }
 
 // answerOvertaken answers an import that can no longer switch.
-func (m *Import) answerOvertaken(ctx context.Context, diff *difference) (*client.Imported, error) {
-	if m.recall(ctx); m.earlier != nil {
-		return diff.answer(m.earlier.Switched), nil
+func (m *Import) answerOvertaken(ctx context.Context, diff *difference, last index.SetChange) (*client.Imported, error) {
+	switch m.recall(ctx); {
+	case m.earlier == nil:
+		return nil, cmp.Or[error](m.forgotten, errOvertaken)
+	case m.earlier.Seq == last.Seq && len(diff.changes) > 0: // It is no refusal, since one file can also read differently later.
+		return nil, errOtherFile
 	}
-	return nil, cmp.Or[error](m.forgotten, errOvertaken)
+	return diff.answer(m.earlier.Switched), nil
 }
 
 // switchTo stages a difference from the set as last left it, and switches to that.
