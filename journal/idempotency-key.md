@@ -31,15 +31,15 @@ Only the last was built. The others were dropped on the argument given.
 
 ## The choice
 
-A key of the client's own making counts as the basis 0, on which nothing lands. The 425 gives back `airpact:FIRST:BASIS:NAME`, which is the three headers in one, and the client has one rule: after 425, use the answer's key. It keeps nothing between calls. All of `eachLateOrder` and `eachReversal` pass with only that header, and a quarter of the fault runs' street now sends it. A run of 30 s (seed 5401) judged 13,717 writes with no wrong answer.
+A key of the client's own making, `airpact:NAME`, counts as the basis 0, on which nothing lands. The 425 gives back `airpact:FIRST:BASIS:NAME`, which is the three headers in one, and the client has one rule: after 425, use the answer's key. It keeps nothing between calls. All of `eachLateOrder` and `eachReversal` pass with only that header, and a quarter of the fault runs' street now sends it. A run of 30 s (seed 5401) judged 13,717 writes with no wrong answer.
 
 On simulated time, a keyed filing after a cancellation that found nothing takes one command and no wait, where a plain one waits 1 s. A client with no header at all still waits: [no design can drop that](late-requests.md#changing-a-subscription).
 
-The name also covers the query, `If-Match` and the body. People do use an order's number as its key, and the second of two different changes would have been told that it was done. An import's file is not covered, since its name is needed before the file is read.
+The name also covers the query, `If-Match` and the body. People do use an order's number as its key, and the second of two different changes would have been told that it was done. An import's file is not covered, since its name is needed before the file is read. A review found that a second file under one key got 200, with its new zones listed as `unchanged`, though they were not closed. Now a repeat gets 504 if the set is as its first try left it, and differs from its file. That is no refusal, since one file reads differently once a zone has ended. If a colleague has changed the set since, the files cannot be compared, and the repeat gets its first try's answer.
 
 **Nothing was deleted.** The key costs every write one more trip to its node, with its body, and that is the number that matters most. So the three clients keep a basis and send the three headers, and programs written for 280435f work as they did. Both forms become one `callKey` at the door, and nothing behind it knows which came. The lines that decide whether a request has been decided serve the promises and the clients with no header, such as every F3548 client, and not the headers' spelling.
 
-**What it gives up.** A library that adds a key and repeats it unchanged gets 425 for ever. That is loud, and safe. And every dated try counts as a repeat, so a node that loads a snapshot between the 425 and the next try answers 504 to a call that has never been proposed.
+**What it gives up.** A client must ask, with the prefix `airpact:`. At first every key got 425, which we called loud and safe. But 280435f ignored the header, and libraries and gateways add it by themselves, so their users could no longer write at all, nor always remove it. Any other key is now ignored, and its write has the guards of one with no header. And every dated try counts as a repeat, so a node that loads a snapshot between the 425 and the next try answers 504 to a call that has never been proposed.
 
 ## A trap
 

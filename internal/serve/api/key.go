@@ -6,6 +6,9 @@ package api
 // cancels the flight. The filing then arrives with a key that no node has seen, just as a new call would.
 // So a try with a key of the client's own making never lands. Its 425 gives the key back with a basis in it,
 // and only a client that still waits can send that. See journal/idempotency-key.md.
+//
+// A client asks for this with keyPrefix. Any other key is ignored, since many libraries and gateways add
+// one by themselves and would never send the node's.
 
 import (
 	"cmp"
@@ -14,14 +17,18 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
 )
 
-const maxKeyBytes = 255
+const (
+	keyPrefix   = "airpact:"
+	maxKeyBytes = 255
+)
 
-var datedKey = regexp.MustCompile(`^airpact:([0-9]{1,19}):([0-9]{1,19}):(.+)$`)
+var datedKey = regexp.MustCompile("^" + keyPrefix + `([0-9]{1,19}):([0-9]{1,19}):(.+)$`)
 
 // callKey is what a write says of its call, in one header or in three.
 type callKey struct {
@@ -32,14 +39,14 @@ type callKey struct {
 }
 
 func parseKey(text string) (callKey, error) {
-	key := callKey{name: text}
+	key := callKey{name: strings.TrimPrefix(text, keyPrefix)}
 	if parts := datedKey.FindStringSubmatch(text); parts != nil {
 		first, _ := strconv.ParseUint(parts[1], 10, 64) // Any 19 digits fit.
 		basis, _ := strconv.ParseUint(parts[2], 10, 64)
 		key = callKey{name: parts[3], basis: attempts.Basis(basis), first: attempts.Basis(first)}
 	}
 	if key.name == "" || len(key.name) > maxKeyBytes {
-		return key, invalid(client.KeyHeader, fmt.Sprintf("must be a random text of 1 to %d bytes, or the value from an earlier answer", maxKeyBytes))
+		return key, invalid(client.KeyHeader, fmt.Sprintf("must be %q and a random text of 1 to %d bytes, or the value from an earlier answer", keyPrefix, maxKeyBytes))
 	}
 	return key, nil
 }
@@ -47,7 +54,7 @@ func parseKey(text string) (callKey, error) {
 // renewed returns the key for the call's next try. A node cannot tell whether a try with
 // this key has gone unanswered, so each try counts as a repeat of the first that had a basis.
 func (k callKey) renewed(newest attempts.Basis) string {
-	return fmt.Sprintf("airpact:%d:%d:%s", cmp.Or(k.first, newest), newest, k.name)
+	return fmt.Sprintf("%s%d:%d:%s", keyPrefix, cmp.Or(k.first, newest), newest, k.name)
 }
 
 // tellApart makes a request's body a part of its call's name. A client that uses

@@ -70,7 +70,7 @@ func TestAWriteWithAKeyTakesOneCommandAndIsNeverHeld(t *testing.T) {
 		n, do := direct(t)
 		write := func(status int, method string, header http.Header, body any) string {
 			began, seq := time.Now(), n.Index.Seq()
-			header.Set(client.KeyHeader, "used for every call")
+			header.Set(client.KeyHeader, "airpact:used for every call")
 			first := do(method, "/v1/flights/f", header, body)
 			require.Equal(t, []any{425, seq}, []any{first.Code, n.Index.Seq()})
 			header.Set(client.KeyHeader, first.Header().Get(client.KeyHeader))
@@ -82,8 +82,44 @@ func TestAWriteWithAKeyTakesOneCommandAndIsNeverHeld(t *testing.T) {
 		write(201, "PUT", http.Header{}, fromNow(0)) // With no key, this waits a second.
 		anyVersion := http.Header{"If-Match": {"*"}}
 		require.NotEqual(t, write(200, "PUT", anyVersion, fromNow(1)), write(200, "PUT", anyVersion, fromNow(2)), "another body is another call")
-		for _, key := range []string{"", strings.Repeat("k", 256)} {
+		for _, key := range []string{"airpact:", "airpact:" + strings.Repeat("k", 256)} {
 			require.Equal(t, 400, do("DELETE", "/v1/flights/f", http.Header{client.KeyHeader: {key}}, nil).Code)
 		}
 	})
+}
+
+// Many libraries and gateways add a random key by themselves, and never change it.
+func TestAKeyThatIsNotAirpactsIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		for i, key := range []string{"8e03978e-40d5-43e8-bc93-6894a57f9324", "", strings.Repeat("k", 300)} {
+			path, header, began := "/v1/flights/"+strconv.Itoa(i), http.Header{client.KeyHeader: {key}}, time.Now()
+			require.Equal(t, 404, do("DELETE", path, header, nil).Code)
+			filed := do("PUT", path, header, fromNow(i))
+			require.Equal(t, 201, filed.Code)
+			require.Empty(t, filed.Header().Get(client.KeyHeader))
+			require.GreaterOrEqual(t, time.Since(began), time.Second, "it is held, like any filing that may be late")
+		}
+	})
+}
+
+func TestAnotherFileUnderAnImportsKeyIsNotCalledImported(t *testing.T) {
+	t.Parallel()
+	n := serveOne(t)
+	expect := func(status int, key string, pads ...int) (next string) {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, n.web.URL+"/v1/geozones/land", bytes.NewReader(zonesOver(pads...)))
+		require.NoError(t, err)
+		r.Header = http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.KeyHeader: {key}}
+		answer, err := http.DefaultClient.Do(r)
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		require.Equal(t, status, answer.StatusCode)
+		return answer.Header.Get(client.KeyHeader)
+	}
+	key := expect(425, "airpact:daily", 0)
+	expect(200, key, 0)
+	expect(200, key, 0)
+	expect(504, key, 0, 1) // A 200 would say that the second zone is closed.
+	expect(504, expect(425, "airpact:daily", 0, 1), 0, 1)
+	expect(200, expect(425, "airpact:another", 0, 1), 0, 1)
 }

@@ -133,7 +133,8 @@ func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 
 // isKeyed reports whether a write is dated by its Idempotency-Key.
 func (c *Call) isKeyed() bool {
-	return len(c.Request.Header[client.KeyHeader]) > 0 && len(c.Request.Header[client.BasisHeader]) == 0 && !c.route.Basisless
+	asked := strings.HasPrefix(c.Request.Header.Get(client.KeyHeader), keyPrefix)
+	return asked && len(c.Request.Header[client.BasisHeader]) == 0 && !c.route.Basisless
 }
 
 func (c *Call) statesBasis() bool {

@@ -29,7 +29,7 @@ func (k keyed) RoundTrip(r *http.Request) (*http.Response, error) {
 	for _, header := range []string{client.BasisHeader, client.CallHeader, client.RepeatsHeader} {
 		r.Header.Del(header)
 	}
-	key, _ := k.keys.LoadOrStore(name, name)
+	key, _ := k.keys.LoadOrStore(name, "airpact:"+name)
 	// If a connection breaks, net/http silently resends a request that has this header in its usual spelling. When
 	// the node has died, its caller then sees only a refused connection, and takes a write that landed as never sent.
 	r.Header[strings.ToLower(client.KeyHeader)] = []string{key.(string)}
