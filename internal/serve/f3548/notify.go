@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/cadence"
+	"github.com/airpact/airpact/internal/base/outbound"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
@@ -261,11 +262,5 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, render f
 	body := newBody(render)
 	request.Body, request.ContentLength = body, body.text.Size()
 	request.GetBody = func() (io.ReadCloser, error) { return newBody(render), nil }
-	response, err := n.usses.client.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
-	return response.StatusCode, nil
+	return outbound.Send(n.usses.client, request)
 }

@@ -4,14 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/outbound"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
@@ -33,21 +32,14 @@ type heldToken struct {
 }
 
 func newUSSes(s *Server) *usses {
-	u := &usses{Server: s, client: &http.Client{
-		Timeout: callWait, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
-		// A redirect could lead to a host that the charter does not list.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	u := &usses{Server: s, client: outbound.NewClient(callWait)}
 	u.tokens, _ = lru.New[token.Wanted, heldToken](maxOutboxes) // Only a size below 1 is an error.
 	return u
 }
 
 // listed reports whether the charter lists a base URL's host for this provider. No other may be called.
 func (u *usses) listed(baseURL string) bool {
-	parsed, err := url.Parse(baseURL)
-	return err == nil && slices.ContainsFunc(u.Registry.Index().Charter().Standard.NotificationHosts[u.Provider], func(host string) bool {
-		return strings.EqualFold(host, parsed.Hostname()) || strings.EqualFold(host, parsed.Host)
-	})
+	return outbound.Listed(u.Registry.Index().Charter().Standard.NotificationHosts[u.Provider], baseURL)
 }
 
 // awaitTurn waits for a turn to work on a call to a manager. It returns nil if the deadline comes first.
