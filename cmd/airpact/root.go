@@ -53,6 +53,7 @@ func rootCommand() *cobra.Command {
 		endCommand(),
 		queryCommand(),
 		watchCommand(),
+		webhooksCommand(),
 		statusCommand(),
 	)
 	group("Check the pool",

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/provider/usage"
+	"github.com/airpact/airpact/internal/provider/webhooks"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -72,6 +74,8 @@ type Config struct {
 	Book    *book.Book
 	Steps   *timeline.Steps
 	Network Network
+	// WebhookTransport, if set, stands in for the network between this node and operators' receivers.
+	WebhookTransport http.RoundTripper
 	// Now is the node's clock.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -94,6 +98,8 @@ type Provider struct {
 	News *news.Room
 	// Timelines keeps each flight's steps.
 	Timelines *timeline.Keeper
+	// Webhooks posts flights' states and flags to their operators' servers.
+	Webhooks *webhooks.Service
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
@@ -154,6 +160,10 @@ func New(config Config) (*Provider, error) {
 	}
 	p.Usage = usage.New(p.proposer, p.book, p.Pair, p.Access)
 	p.Timelines = timeline.New(p.steps, timelineFlights{p}, p.proposer, p.book, p.Pair)
+	p.Webhooks = webhooks.New(webhooks.Config{
+		Flights: webhookFlights{p}, OperatorOf: p.Usage.OperatorOf, News: p.News, Access: p.Access,
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Secret: p.secret, Transport: config.WebhookTransport,
+	})
 	var stopBackups func()
 	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer()}, p.index, p.book)
 	p.tracker = newTracker(p)
@@ -172,6 +182,7 @@ func New(config Config) (*Provider, error) {
 		cancel()
 	}
 	p.duties.Go(func() { p.tracker.run(ctx) })
+	p.duties.Go(func() { p.Webhooks.Run(ctx) })
 	p.duties.Go(func() { p.proposer.Run(ctx) })
 	p.duties.Go(p.proposer.FollowPresent(ctx))
 	p.startUpkeep(ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/webhooks"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -46,10 +47,12 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 		return nil, false, nil
 	case feed.IsSubscription(key):
 		value = feed.Unconfirmed(value, r.now()+unconfirmedLife.Microseconds())
+	case webhooks.IsHosts(key):
+		value, err = webhooks.Unconfirmed(value)
 	default:
 		return r.Restorer.Distrust(key, value)
 	}
-	return value, true, nil
+	return value, true, err
 }
 
 func (r restorer) ReplacePasses(ctx context.Context, stillFilling book.Condition) error {

@@ -7,10 +7,11 @@ import { parse } from "yaml";
 const notice = "Generated from openapi.yaml by sdk/typescript/generate.js. DO NOT EDIT.";
 const api = JSON.stringify(parse(readFileSync("../../internal/serve/api/openapi.yaml", "utf8"), { merge: true, maxAliasCount: -1 }));
 
-// These, and what they refer to, are the types of the packages' methods.
+// These, and what they refer to, are the types of the packages' methods and of webhooks.
 const wanted = [
   "Area", "Change", "Conformance", "Declaration", "Flight", "FlightNews",
   "Obstacles", "Plan", "Position", "QueryResult", "Report", "ReportResult",
+  "WebhookList", "WebhookMessage", "WebhookRequest",
 ];
 const { openapi, info, components } = JSON.parse(api);
 const schemas = {};

@@ -70,6 +70,7 @@ type Log struct {
 	barriers     int
 	cut, lagging bool
 	deposed      bool
+	leads        bool
 	intercept    func(command []byte) Fate
 	held         []*entry
 }
@@ -140,6 +141,9 @@ func (l *Log) Lag(lagging bool) { l.change(func() { l.lagging = lagging }) }
 // Depose makes the node a leader that has not heard of its successor. It applies
 // nothing and its barriers fail, but its commands still reach the log.
 func (l *Log) Depose(deposed bool) { l.change(func() { l.deposed = deposed }) }
+
+// Lead makes the node a working leader, whether or not another is one.
+func (l *Log) Lead(leads bool) { l.change(func() { l.leads = leads }) }
 
 // Intercept lets decide, which may be nil, choose each command's fate. It runs
 // with no lock held, so it may use the pool.
@@ -272,7 +276,7 @@ func (l *Log) Available() error {
 func (l *Log) Status() replica.Status {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	return replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed)}
+	return replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed || l.leads)}
 }
 
 // network delivers at once, between nodes that are not cut off.

@@ -35,6 +35,7 @@ const (
 	useSeal
 	useCredentialID
 	useDetails
+	useWebhook
 )
 
 // Secret derives everything that must be the same at all of a provider's nodes
@@ -177,6 +178,11 @@ func (s *Secret) CallName(call string) uint64 {
 // PassProof is the part of a flight's pass that only its provider can make.
 func (s *Secret) PassProof(id index.ID, seal uint64) [sha256.Size]byte {
 	return s.sum(usePass, func(b []byte) []byte { return appendSeal(append(b, id[:]...), seal) })
+}
+
+// WebhookKey signs the messages of the webhook with this name.
+func (s *Secret) WebhookKey(name string) [sha256.Size]byte {
+	return s.sum(useWebhook, func(b []byte) []byte { return append(b, name...) })
 }
 
 // Token returns the credential with this id. Its form lets a made-up one be refused without asking the book.

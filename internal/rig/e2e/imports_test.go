@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/serve"},
 	{"internal/serve/web"},
 	{"internal/provider"},
-	{"internal/provider/timeline"},
+	{"internal/provider/timeline", "internal/provider/webhooks"},
 	{"internal/provider/news", "internal/provider/usage"},
 	{"internal/provider/access"},
 	{"internal/provider/backup", "internal/provider/logs"},

@@ -66,6 +66,13 @@ func (s *Server) routes() map[string]Route {
 		"DELETE /v1/subscriptions/{id}": {Serve: s.deleteSubscription, Class: Write, Subscribes: true},
 		"GET /v1/events":                {Serve: s.getEvents, Lasting: true, Query: []string{"subscription", "flights", "after"}, Repeated: "subscription"},
 
+		"GET /v1/webhooks":         {Serve: s.listWebhooks, WithoutPool: true},
+		"PUT /v1/webhooks/{id}":    {Serve: s.putWebhook, Fence: s.fenceWebhook, Class: Write},
+		"GET /v1/webhooks/{id}":    {Serve: s.getWebhook, WithoutPool: true},
+		"DELETE /v1/webhooks/{id}": {Serve: s.deleteWebhook, Class: Write},
+		"GET /v1/webhook-hosts":    {Serve: s.getWebhookHosts, Access: ProviderOnly, WithoutPool: true},
+		"PUT /v1/webhook-hosts":    {Serve: s.putWebhookHosts, Class: Urgent, Access: ProviderOnly},
+
 		"GET /v1/operators":                   {Serve: s.listOperators, Access: ProviderOnly, Query: page, WithoutPool: true},
 		"GET /v1/operators/{id}":              {Serve: s.getOperator, WithoutPool: true},
 		"PUT /v1/operators/{id}":              {Serve: s.putOperator, BookUse: OutlastsRestore, Class: Urgent, Access: ProviderOnly, WithoutPool: true},

@@ -607,6 +607,91 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/webhooks:
+    get:
+      operationId: listWebhooks
+      summary: List the caller's webhooks
+      responses:
+        "200":
+          headers: *headers
+          description: All of them, in the order of their ids.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhooks/{id}:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: putWebhook
+      summary: Register or replace a webhook, which is then sent every live flight
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WebhookRequest"}}}
+      responses:
+        "200":
+          headers: *headers
+          description: It was replaced.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Webhook"}}}
+        "201":
+          headers: *headers
+          description: It is new.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Webhook"}}}
+        default: {$ref: "#/components/responses/Error"}
+      callbacks:
+        flightsChanged:
+          "{$request.body#/url}":
+            post:
+              summary: Where some flights now stand, signed as Standard Webhooks specifies
+              security: []
+              parameters:
+                - {name: webhook-id, in: header, required: true, schema: {type: string}}
+                - {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
+                - {name: webhook-signature, in: header, required: true, schema: {type: string}}
+              requestBody:
+                required: true
+                content: {application/json: {schema: {$ref: "#/components/schemas/WebhookMessage"}}}
+              responses:
+                "2XX": {description: The message was taken.}
+                "410": {description: Nothing more is sent until the webhook is put again.}
+                default: {description: The message is sent again.}
+    get:
+      operationId: getWebhook
+      summary: Read a webhook, with its backlog and last failure
+      responses:
+        "200":
+          headers: *headers
+          description: The webhook, without its secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Webhook"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteWebhook
+      summary: Remove a webhook, if there is one
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhook-hosts:
+    get:
+      operationId: getWebhookHosts
+      summary: Read which hosts webhooks may use (the provider's credential)
+      responses:
+        "200":
+          headers: *headers
+          description: The hosts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookHosts"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setWebhookHosts
+      summary: Say which hosts webhooks may use (the provider's credential)
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WebhookHosts"}}}
+      responses:
+        "200":
+          headers: *headers
+          description: The hosts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookHosts"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: events
@@ -1659,6 +1744,61 @@ components:
         custodian: {type: string}
         handoff_overdue: {type: string}
         flags: {$ref: "#/components/schemas/Flags"}
+    WebhookRequest:
+      type: object
+      additionalProperties: false
+      required: [url]
+      properties:
+        url: {type: string, maxLength: 2048, description: "It is https, unless on loopback, and at a host that the provider allows."}
+    Webhook:
+      type: object
+      additionalProperties: false
+      required: [id, url, backlog]
+      properties:
+        id: {type: string}
+        url: {type: string}
+        secret: {type: string, description: It verifies the messages. Only a PUT gives it.}
+        stopped: {type: string, description: Why nothing is being sent.}
+        backlog: {type: integer, description: How many flights are known to wait for the receiver.}
+        last_delivered: {type: string, format: date-time}
+        last_failure: {$ref: "#/components/schemas/WebhookFailure"}
+    WebhookFailure:
+      type: object
+      additionalProperties: false
+      required: [time, reason]
+      properties:
+        time: {type: string, format: date-time}
+        reason: {type: string}
+    WebhookList:
+      type: object
+      additionalProperties: false
+      required: [webhooks]
+      properties:
+        webhooks: {type: array, items: {$ref: "#/components/schemas/Webhook"}}
+    WebhookHosts:
+      type: object
+      additionalProperties: false
+      required: [hosts]
+      properties:
+        hosts: {type: array, maxItems: 1000, items: {type: string}, description: Names or addresses. One with no port stands for every port.}
+        unconfirmed: {type: boolean, description: "These came from a backup, so nothing is sent until they are set again."}
+    WebhookMessage:
+      type: object
+      additionalProperties: false
+      required: [type, timestamp, data]
+      properties:
+        type: {type: string, enum: [flights.changed]}
+        timestamp: {type: string, format: date-time, description: When the flights were read.}
+        data: {$ref: "#/components/schemas/WebhookData"}
+    WebhookData:
+      type: object
+      additionalProperties: false
+      required: [webhook, sequence, gap, flights]
+      properties:
+        webhook: {type: string}
+        sequence: {type: integer, format: int64, description: Ignore a message unless this is above that of the last that you took.}
+        gap: {type: boolean, description: Flights may have passed through states or flags that will not be sent.}
+        flights: {type: array, items: {$ref: "#/components/schemas/FlightNews"}}
     Limits:
       type: object
       description: In an answer's `limits`, one that is left out does not bind. In a PATCH it stays as it was. In a PUT it takes its default, but `stored_mib` and `filed_mib_per_day` stay as they were. 0 gives any its default.

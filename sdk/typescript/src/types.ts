@@ -275,6 +275,26 @@ export interface components {
             conformance?: components["schemas"]["Conformance"];
             error?: components["schemas"]["Problem"];
         };
+        /** WebhookList */
+        WebhookList: {
+            webhooks: components["schemas"]["Webhook"][];
+        };
+        /** WebhookMessage */
+        WebhookMessage: {
+            /** @enum {string} */
+            type: "flights.changed";
+            /**
+             * Format: date-time
+             * @description When the flights were read.
+             */
+            timestamp: string;
+            data: components["schemas"]["WebhookData"];
+        };
+        /** WebhookRequest */
+        WebhookRequest: {
+            /** @description It is https, unless on loopback, and at a host that the provider allows. */
+            url: string;
+        };
         /** Polygon */
         Polygon: components["schemas"]["Point"][];
         /** Circle */
@@ -514,6 +534,32 @@ export interface components {
          * @description [lng, lat] in degrees.
          */
         Point: number[];
+        /** Webhook */
+        Webhook: {
+            id: string;
+            url: string;
+            /** @description It verifies the messages. Only a PUT gives it. */
+            secret?: string;
+            /** @description Why nothing is being sent. */
+            stopped?: string;
+            /** @description How many flights are known to wait for the receiver. */
+            backlog: number;
+            /** Format: date-time */
+            last_delivered?: string;
+            last_failure?: components["schemas"]["WebhookFailure"];
+        };
+        /** WebhookData */
+        WebhookData: {
+            webhook: string;
+            /**
+             * Format: int64
+             * @description Ignore a message unless this is above that of the last that you took.
+             */
+            sequence: number;
+            /** @description Flights may have passed through states or flags that will not be sent. */
+            gap: boolean;
+            flights: components["schemas"]["FlightNews"][];
+        };
         /**
          * Admits
          * @description The reservations that a restriction neither blocks nor flags.
@@ -535,6 +581,12 @@ export interface components {
             /** Format: uuid */
             reservation: string;
         };
+        /** WebhookFailure */
+        WebhookFailure: {
+            /** Format: date-time */
+            time: string;
+            reason: string;
+        };
     };
     responses: never;
     parameters: never;
@@ -554,6 +606,9 @@ export type Position = components['schemas']['Position'];
 export type QueryResult = components['schemas']['QueryResult'];
 export type Report = components['schemas']['Report'];
 export type ReportResult = components['schemas']['ReportResult'];
+export type WebhookList = components['schemas']['WebhookList'];
+export type WebhookMessage = components['schemas']['WebhookMessage'];
+export type WebhookRequest = components['schemas']['WebhookRequest'];
 export type Polygon = components['schemas']['Polygon'];
 export type Circle = components['schemas']['Circle'];
 export type Time = components['schemas']['Time'];
@@ -572,8 +627,11 @@ export type Problem = components['schemas']['Problem'];
 export type Reservations = components['schemas']['Reservations'];
 export type Route = components['schemas']['Route'];
 export type Point = components['schemas']['Point'];
+export type Webhook = components['schemas']['Webhook'];
+export type WebhookData = components['schemas']['WebhookData'];
 export type Admits = components['schemas']['Admits'];
 export type Volume = components['schemas']['Volume'];
 export type Flag = components['schemas']['Flag'];
+export type WebhookFailure = components['schemas']['WebhookFailure'];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;

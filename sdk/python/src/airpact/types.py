@@ -155,18 +155,6 @@ class Flight(BaseModel):
     """
 
 
-class FlightNews(BaseModel):
-    custodian: str
-    flags: list[Flag]
-    id: str
-    reservation: str
-    state: str
-    token: str
-    handoff_overdue: str | None = None
-    provider: str | None = None
-    """The flight's own."""
-
-
 class Problem(BaseModel):
     code: str
     message: str
@@ -425,3 +413,64 @@ class ReportResult(BaseModel):
     """
     conformance: Conformance | None = None
     error: Problem | None = None
+
+
+class WebhookFailure(BaseModel):
+    reason: str
+    time: datetime.datetime
+
+
+class Webhook(BaseModel):
+    backlog: int
+    """How many flights are known to wait for the receiver."""
+
+    id: str
+    url: str
+    last_delivered: datetime.datetime | None = None
+    last_failure: WebhookFailure | None = None
+    secret: str | None = None
+    """It verifies the messages. Only a PUT gives it."""
+
+    stopped: str | None = None
+    """Why nothing is being sent."""
+
+
+class WebhookList(BaseModel):
+    webhooks: list[Webhook]
+
+
+class FlightNews(BaseModel):
+    custodian: str
+    flags: list[Flag]
+    id: str
+    reservation: str
+    state: str
+    token: str
+    handoff_overdue: str | None = None
+    provider: str | None = None
+    """The flight's own."""
+
+
+class WebhookData(BaseModel):
+    flights: list[FlightNews]
+    gap: bool
+    """Flights may have passed through states or flags that will not be sent."""
+
+    sequence: int
+    """Ignore a message unless this is above that of the last that you took."""
+
+    webhook: str
+
+
+class WebhookMessage(BaseModel):
+    data: WebhookData
+    timestamp: datetime.datetime
+    """When the flights were read."""
+
+    type: str
+    """One of: flights.changed."""
+
+
+class WebhookRequest(BaseModel):
+    url: str
+    """It is https, unless on loopback, and at a host that the provider allows."""
