@@ -50,6 +50,7 @@ func rootCommand() *cobra.Command {
 		cancelCommand(),
 		activateCommand(),
 		reportCommand(),
+		mavlinkCommand(),
 		endCommand(),
 		queryCommand(),
 		watchCommand(),

@@ -37,6 +37,7 @@ var layers = [][]string{
 	{"internal/provider/attempts"},
 	{"internal/provider/book"},
 	{"internal/replica"},
+	{"internal/mavlink"},
 	{"internal/rules/standard", "internal/rules/geozone"},
 	{"internal/rules/index"},
 	{"internal/rules/charter"},

@@ -1,0 +1,87 @@
+// Package mavlink reports what autopilots say of their drones to the drones' flights.
+//
+// Telemetry cannot be passed on as it comes. Its heights are above sea level, its stamps count from a boot, it
+// goes on without a fix, and its links lose, delay and repeat frames. A drone works out what is known in spite of
+// that. An escort reports it, warns the pilot and ends the flight. In doubt, the drone is in the air and
+// its flight stays open. journal/mavlink.md has the reasons.
+package mavlink
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
+
+	"github.com/airpact/airpact/client"
+)
+
+// Provider is what a Bridge needs of a *client.Client.
+type Provider interface {
+	Flight(ctx context.Context, id string) (*client.Flight, error)
+	ReportPosition(ctx context.Context, id string, at client.Position) (*client.PositionResult, error)
+	End(ctx context.Context, id string) (*client.Flight, error)
+}
+
+// Link is what a Bridge needs of a *Port.
+type Link interface {
+	Frames() <-chan frame.Frame
+	// Send speaks as a component of the given system. The message may be lost.
+	Send(system byte, m message.Message)
+}
+
+// Bridge ties the autopilots on a link to flights.
+type Bridge struct {
+	Provider Provider
+	Link     Link
+	// Flights has a flight's id for each system id. Other systems are ignored.
+	Flights map[byte]string
+	// KeepOpen leaves the ending of flights to their operator. It is off because a landed flight then holds its sky
+	// until its plan ends. Set it if a plan may be extended after its last landing. See journal/mavlink.md.
+	KeepOpen bool
+	// Say is given each piece of news, by one goroutine at a time.
+	Say func(flight, news string)
+}
+
+// Run returns once every flight is over, or ctx ends. It fails at once if a flight cannot be read, or is closed.
+func (b Bridge) Run(ctx context.Context) error {
+	var saying sync.Mutex
+	escorts := map[byte]*escort{}
+	for system, id := range b.Flights {
+		flight, err := b.Provider.Flight(ctx, id)
+		if err != nil {
+			return fmt.Errorf("flight %s: %w", id, err)
+		} else if flight.State == client.StateEnded || flight.State == client.StateCancelled {
+			return fmt.Errorf("flight %s is %s", id, flight.State)
+		}
+		escorts[system] = &escort{
+			provider: b.Provider, link: b.Link, system: system, id: id, keepOpen: b.KeepOpen, drone: newDrone(), flight: flight,
+			say: func(news string) {
+				saying.Lock()
+				defer saying.Unlock()
+				b.Say(id, news)
+			},
+		}
+	}
+	finished := make(chan struct{})
+	for _, e := range escorts {
+		go func() {
+			e.run(ctx)
+			finished <- struct{}{}
+		}()
+	}
+	for left := len(escorts); left > 0; {
+		select {
+		case <-finished:
+			left--
+		case f := <-b.Link.Frames():
+			// A camera or a gimbal has its drone's system id, and says that it is disarmed.
+			if e := escorts[f.GetSystemID()]; e != nil && f.GetComponentID() == byte(common.MAV_COMP_ID_AUTOPILOT1) {
+				e.hear(f)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,298 @@
+package mavlink
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/effort"
+)
+
+func TestADeliveryIsReportedAndEnded(t *testing.T) {
+	for name, alter := range map[string]func(message.Message) bool{
+		"fixes stamped from boot": func(message.Message) bool { return true },
+		"fixes stamped in UTC":    changing(func(m *common.MessageGpsRawInt) { m.TimeUsec = uint64(time.Now().UnixMicro()) }),
+		"no landed state":         losing[*common.MessageExtendedSysState],
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.alter = alter
+				r.run(Bridge{})
+				r.takeOff()
+				require.Equal(r, client.StatusGround, r.reports[0].Status)
+				before := len(r.reports)
+				r.move(35, 10, 0)
+				require.Len(r, r.reports, before+35)
+				r.move(10, 0, -3)
+				r.stay(30)
+				require.Zero(r, r.ends, "it is still armed")
+				r.armed = false
+				r.stay(4)
+				require.Zero(r, r.ends)
+				r.stay(8)
+				require.Equal(r, client.StatusGround, r.last().Status)
+				require.Equal(r, 1, r.ends)
+				require.Equal(r, "Airpact: flight ended", r.texts[len(r.texts)-1])
+				require.True(r, r.finished)
+			})
+		})
+	}
+}
+
+func TestPositionsThatCannotBeTrustedAreSkipped(t *testing.T) {
+	const noFix = "Airpact: no good fix, so not reporting"
+	for name, c := range map[string]struct {
+		alter   func(message.Message) bool
+		warning string
+	}{
+		"a 2D fix":          {changing(func(m *common.MessageGpsRawInt) { m.FixType = common.GPS_FIX_TYPE_2D_FIX }), noFix},
+		"a poor fix":        {changing(func(m *common.MessageGpsRawInt) { m.HAcc = 300_000 }), noFix},
+		"a frozen estimate": {changing(func(m *common.MessageGlobalPositionInt) { m.Lat = 385000000 }), noFix},
+		"no estimate":       {changing(func(m *common.MessageGlobalPositionInt) { m.Lat, m.Lon = 0, 0 }), noFix},
+		"a frozen stamp":    {changing(func(m *common.MessageGlobalPositionInt) { m.TimeBootMs = 120_000 }), "Airpact: wrong clock or slow link, not reporting"},
+		"a lost link":       {losing[message.Message], "Airpact: no position from the autopilot"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.run(Bridge{})
+				r.takeOff()
+				r.move(35, 10, 0)
+				broke := time.Now()
+				r.alter = c.alter
+				r.stay(120)
+				require.True(r, r.last().Time.Before(broke))
+				require.Contains(r, r.texts, c.warning)
+				require.Zero(r, r.ends)
+				r.mend()
+				r.stay(2)
+				require.WithinDuration(r, time.Now(), r.last().Time, time.Second)
+			})
+		})
+	}
+}
+
+func TestAnOldFixVouchesForNothing(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		broke := time.Now()
+		r.alter = losing[*common.MessageGpsRawInt]
+		r.stay(20)
+		require.WithinDuration(r, broke, r.last().Time, fixLife)
+		require.Equal(r, []uint32{24}, slices.Compact(r.asked))
+	})
+}
+
+func TestNothingIsDatedByItsArrival(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.alter = losing[*common.MessageSystemTime]
+		r.delays = func() []int { return []int{16} }
+		r.run(Bridge{})
+		r.takeOff()
+		require.Empty(r, r.reports)
+		require.Contains(r, r.texts, "Airpact: no SYSTEM_TIME, so not reporting")
+		r.alter = func(message.Message) bool { return true }
+		r.move(20, 10, 0)
+		require.WithinDuration(r, time.Now().Add(-8*time.Second), r.last().Time, time.Second)
+	})
+}
+
+func TestADroneThatIsCarriedToItsPadIsNotAirborne(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.flight.Volumes = r.flight.Volumes[:1]
+		r.run(Bridge{})
+		r.move(10, 1.5, 0)
+		require.Empty(r, r.reports)
+		r.stay(60)
+		require.Equal(r, client.StatusGround, r.last().Status)
+		require.Zero(r, r.ends, "it has not flown")
+	})
+}
+
+func TestAHoveringDroneIsNotLandedByOthersFramesOrOldOnes(t *testing.T) {
+	for name, from := range map[string]struct{ system, component, behind byte }{
+		"repeats": {system, 1, 100}, "a camera": {system, 100, 0}, "another drone": {system + 1, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.run(Bridge{})
+				onPad := r.telemetry(0, 0)
+				r.takeOff()
+				r.move(35, 10, 0)
+				r.alter = func(m message.Message) bool {
+					return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
+				}
+				for range 30 {
+					for _, m := range onPad {
+						r.frames <- &frame.V2Frame{SequenceNumber: r.sequence + 1 - from.behind, SystemID: from.system, ComponentID: from.component, Message: m}
+					}
+					r.stay(1)
+				}
+				require.Equal(r, client.StatusAirborne, r.last().Status)
+				require.Zero(r, r.ends)
+			})
+		})
+	}
+}
+
+func TestARebootInTheAirLandsNothing(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		r.delays = func() []int { return []int{0, 12} }
+		r.move(31, 10, 0)
+		r.booted, r.sequence, r.armed, r.alter = time.Now(), 0, false, losing[*common.MessageSystemTime]
+		r.move(3, 3, -1)
+		require.True(r, r.last().Time.Before(r.booted))
+		r.mend()
+		r.move(20, 3, -1)
+		require.WithinDuration(r, time.Now(), r.last().Time, time.Second)
+		require.Zero(r, r.ends)
+	})
+}
+
+func TestABadLinkAndABadNodeGiveNoWrongReport(t *testing.T) {
+	effort.EachSeed(t, 100, func(t *testing.T, seed uint64) {
+		simulate(t, func(r *rig) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			r.delays = func() (delays []int) { // A prompt copy, one out of order and a stale one, of which each may be lost.
+				for _, most := range []int{1, 6, 200} {
+					if random.IntN(3) > 0 {
+						delays = append(delays, random.IntN(most))
+					}
+				}
+				return delays
+			}
+			r.run(Bridge{})
+			for range 2 {
+				r.stay(20)
+				r.booted, r.sequence = time.Now(), 0
+				r.stay(20)
+				r.takeOff()
+				r.dead, r.frozen = random.IntN(3) == 0, random.IntN(3) == 0
+				r.move(25, 7, 0)
+				r.dead, r.frozen = false, false
+				r.stay(40)
+				r.land()
+				require.Zero(r, r.ends)
+			}
+			require.Greater(r, len(r.reports), 150)
+			r.mend()
+			r.stay(115)
+			require.Equal(r, 1, r.ends)
+		})
+	})
+}
+
+func TestOnlyTheLastLandingEndsTheFlight(t *testing.T) {
+	roundTrip := []client.Volume{over(0, 0, 900), over(200, 0, 910), over(0, 0, 920)}
+	twoTrips := func(stopUntil int) []client.Volume {
+		return []client.Volume{over(0, 0, 20), over(200, 0, 30), over(0, 0, stopUntil), over(200, 0, 910), over(0, 0, 920)}
+	}
+	for name, c := range map[string]struct {
+		plan      []client.Volume
+		out, back int
+		keepOpen  bool
+		ends      int
+	}{
+		"home again":              {plan: roundTrip, out: 20, back: 20, ends: 1},
+		"kept open":               {plan: roundTrip, out: 20, back: 20, keepOpen: true},
+		"a stop at the customer":  {plan: roundTrip, out: 20},
+		"a hop before it leaves":  {plan: roundTrip},
+		"home to reload":          {plan: twoTrips(900), out: 20, back: 20},
+		"home after the reload":   {plan: twoTrips(40), out: 20, back: 20, ends: 1},
+		"before its landing time": {plan: []client.Volume{over(0, 0, 900), over(200, 800, 920)}, out: 20},
+		"early in an area":        {plan: roundTrip[:1], out: 2},
+		"late in an area":         {plan: []client.Volume{over(0, 0, 80)}, out: 2, ends: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.flight.Volumes = c.plan
+				r.run(Bridge{KeepOpen: c.keepOpen})
+				r.takeOff()
+				r.move(c.out, 10, 0)
+				r.move(c.back, -10, 0)
+				r.land()
+				r.stay(60)
+				require.Equal(r, client.StatusGround, r.last().Status)
+				require.Equal(r, c.ends, r.ends)
+				require.Equal(r, c.ends == 0, slices.Contains(r.texts, "Airpact: landed, and the flight stays open"))
+			})
+		})
+	}
+}
+
+func TestThePilotHearsOfAFlagWhileItStands(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		r.flight.Flags = []client.Flag{{Reason: "restriction", Reservation: "a"}, {Reason: "restriction", Reservation: "b"}}
+		r.stay(3)
+		require.Equal(r, []string{"Airpact: flight flagged: restriction"}, r.texts)
+		r.stay(20)
+		r.flight.Flags = nil
+		r.stay(30)
+		require.Len(r, r.texts, 3)
+	})
+}
+
+func TestAFrozenProviderIsToldOfAndOutlasted(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		r.frozen = true
+		r.move(35, 10, 0)
+		r.land()
+		r.stay(20)
+		require.Subset(r, r.texts, []string{"Airpact: reports are not getting through", "Airpact: cannot check the flight for flags"})
+		before, thawed := len(r.reports), time.Now()
+		r.mend()
+		r.stay(10)
+		for _, at := range r.reports[before:] {
+			require.True(r, at.Time.After(thawed.Add(-time.Second)), "a position was queued")
+		}
+		require.Equal(r, 1, r.ends)
+	})
+}
+
+func TestAFlightThatIsClosedInTheAir(t *testing.T) {
+	for state, c := range map[string]struct {
+		warning string
+		ends    int
+	}{
+		client.StateCancelled: {"Airpact: flight is cancelled, no clearance", 1},
+		client.StateEnded:     {"Airpact: flight has ended, no clearance", 0},
+	} {
+		simulate(t, func(r *rig) {
+			r.run(Bridge{})
+			r.takeOff()
+			r.flight.State = state
+			r.move(10, 10, 0)
+			require.Contains(r, r.texts, c.warning)
+			require.False(r, r.finished)
+			r.land()
+			r.stay(15)
+			require.Equal(r, c.ends, r.ends)
+			require.True(r, r.finished)
+		})
+	}
+}
+
+func TestALateCopyDoesNotReplaceANewerPosition(t *testing.T) {
+	simulate(t, func(r *rig) {
+		d, old := newDrone(), r.telemetry(0, 0)
+		r.sleep(time.Second)
+		r.armed, r.upM = true, 3
+		for i, m := range append(r.telemetry(0, 3), old[len(old)-1]) {
+			d.hear(m, byte(i), time.Now())
+		}
+		require.EqualValues(r, padM+3, d.report.AltitudeM)
+	})
+}

@@ -1,0 +1,158 @@
+package mavlink
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	reportEvery = time.Second
+	readEvery   = 2 * time.Second
+	askEvery    = 3 * time.Second
+	// patience bounds a call, and is how long something may be missing before the pilot is told.
+	patience = 5 * time.Second
+)
+
+// escort serves one flight. Each of its jobs has a goroutine, so that a call that hangs delays no other.
+type escort struct {
+	provider Provider
+	link     Link
+	system   byte
+	id       string
+	keepOpen bool
+	say      func(news string)
+
+	began    time.Time
+	reported time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
+	outcome  string               // What was last said of a report.
+	resting  bool                 // Whether the drone was last seen parked. Only follow uses it.
+	told     map[string]time.Time // When each standing warning was last sent. Only warn uses it.
+
+	mu           sync.Mutex
+	drone        *drone
+	flight       *client.Flight // As it was last read.
+	failingSince time.Time      // Zero if the last report was answered.
+	readAt       time.Time
+	endSent      time.Time // An end may take effect even if it got no answer.
+}
+
+func (e *escort) run(ctx context.Context) {
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	e.began, e.readAt = time.Now(), time.Now()
+	var jobs sync.WaitGroup
+	every := func(period time.Duration, job func(context.Context)) {
+		jobs.Go(func() {
+			for tick := time.Tick(period); ctx.Err() == nil; {
+				select {
+				case <-ctx.Done():
+				case <-tick:
+					limited, cancel := context.WithTimeout(ctx, patience)
+					job(limited)
+					cancel()
+				}
+			}
+		})
+	}
+	every(reportEvery, e.report)
+	every(reportEvery, func(context.Context) { e.warn() })
+	every(askEvery, func(context.Context) { e.ask() })
+	over := false
+	every(readEvery, func(ctx context.Context) {
+		if over { // The last text has had a period in which to leave.
+			finish()
+		} else if over = e.follow(ctx); over {
+			e.announce("flight ended")
+		}
+	})
+	jobs.Wait()
+}
+
+func (e *escort) hear(f frame.Frame) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.drone.hear(f.GetMessage(), f.GetSequenceNumber(), time.Now())
+}
+
+// report sends the newest position. None is queued, since a newer one says more.
+func (e *escort) report(ctx context.Context) {
+	e.mu.Lock()
+	at, state := e.drone.report, e.flight.State
+	e.mu.Unlock()
+	if state == client.StateEnded || !at.Time.After(e.reported) || !timely(at.Time, time.Now()) {
+		return
+	}
+	_, err := e.provider.ReportPosition(ctx, e.id, at)
+	outcome := "reporting: " + at.Status
+	e.mu.Lock()
+	if err == nil {
+		e.reported, e.failingSince = at.Time, time.Time{}
+	} else if outcome = "a report failed: " + err.Error(); e.failingSince.IsZero() {
+		e.failingSince = at.Time
+	}
+	e.mu.Unlock()
+	if outcome != e.outcome {
+		e.outcome = outcome
+		e.say(outcome)
+	}
+}
+
+// follow reads the flight, ends it if its drone has arrived, and reports whether nothing is left to do.
+func (e *escort) follow(ctx context.Context) (over bool) {
+	flight, err := e.provider.Flight(ctx, e.id)
+	if err != nil {
+		return false // The pilot is warned if this lasts.
+	}
+	e.mu.Lock()
+	e.flight, e.readAt = flight, time.Now()
+	at, farthest, parked := e.drone.report, e.drone.farthest, e.drone.parked(time.Now())
+	e.mu.Unlock()
+	wasResting := e.resting
+	e.resting = parked
+	switch {
+	case flight.State == client.StateEnded: // A pilot who is still flying must go on being warned.
+		return at.Status != client.StatusAirborne || time.Since(at.Time) > time.Minute
+	case !parked:
+		return false
+	case e.keepOpen, flight.State != client.StateCancelled && !arrived(flight.Volumes, at, farthest):
+		if !wasResting {
+			e.announce("landed, and the flight stays open")
+		}
+		return false
+	}
+	e.mu.Lock()
+	e.endSent = time.Now()
+	e.mu.Unlock()
+	// Ending a cancelled flight withdraws its hazard, and gets 410.
+	if _, err = e.provider.End(ctx, e.id); err != nil && client.StatusOf(err) != http.StatusGone {
+		e.say("the end failed: " + err.Error())
+		return false
+	}
+	e.mu.Lock()
+	e.flight = &client.Flight{State: client.StateEnded}
+	e.mu.Unlock()
+	return true
+}
+
+// ask requests each message that is not coming. ArduPilot sends no landed state until it is asked, and forgets at a reboot.
+func (e *escort) ask() {
+	const intervalUS = 500_000
+	for _, kind := range streams {
+		e.mu.Lock()
+		lacking := e.drone.lacks(kind, time.Now())
+		e.mu.Unlock()
+		if lacking {
+			e.link.Send(e.system, &common.MessageCommandLong{
+				TargetSystem: e.system, TargetComponent: byte(common.MAV_COMP_ID_AUTOPILOT1),
+				Command: common.MAV_CMD_SET_MESSAGE_INTERVAL, Param1: float32(kind.GetID()), Param2: intervalUS,
+			})
+		}
+	}
+}
