@@ -1,13 +1,14 @@
 package core
 
 // Seating decides which of a party's nodes votes for it, and under which member id.
+// seat_state.go names the states that a node goes through.
 //
 // A node that starts on a disk which its mark proves (host/proof.go) keeps its id, unless its peers know
 // that it has since recovered on another machine (seat_tenure.go). Any other may have
 // forgotten votes and acknowledgements, and has three ways back:
 //
 //   - with a leader, it claims the seat under a new id, which has promised nothing (this file);
-//   - with none, it hears from every node that may matter (seat_recover.go, seat_absent.go);
+//   - with none, it hears from every node that may matter (seat_recover.go, seat_absent.go, seat_without.go);
 //   - after a clean stop, its siblings vouch for its disk (seat_farewell.go).
 //
 // A claim swaps the party's seat through Raft's joint consensus, in two entries: one that starts
@@ -49,6 +50,7 @@ type seating struct {
 	leaving          bool
 	// reliefEnds is when a leaving node stays after all, or zero if it is really stopping.
 	reliefEnds time.Duration
+	logged     seatState
 }
 
 func (st *seating) checkInvariants() {
@@ -71,6 +73,7 @@ func (st *seating) beat() {
 	st.beatVacancy()
 	st.beatRecovery()
 	st.beatNotice()
+	st.logState()
 }
 
 // claim is this node's wish for its party's seat.
@@ -78,11 +81,8 @@ type claim struct {
 	nonce       uint64 // identifies this start's claims; replaced once one succeeds
 	vacantSince time.Duration
 	claimedAt   time.Duration
-	// stranded says that this node's term is above the live leader's. Raft would
-	// have it depose the leader; it takes a new member id instead.
-	stranded  bool
-	ballot    ballot // as it was when a stranded seat first used nonce
-	returning bool   // it has that new id, and has yet to go back to the leader's term
+	astray      seatState // seatStranded, seatRejoining or empty
+	ballot      ballot    // as it was when a stranded seat first used nonce
 }
 
 // seriesBits are the bits that a claim's nonce shares with the series of the disk that made it.
@@ -104,8 +104,11 @@ func (st *seating) seatsChanged() {
 		st.becomeMember(0, 0, ledger.Point{})
 	case seat.Member > st.member && (succeeds || seat.Nonce == st.claim.nonce):
 		st.Logger.Info("taking the seat", "member", seat.Member)
-		returning := st.claim.stranded && seat.Nonce == st.claim.nonce
-		st.claim = claim{nonce: st.newNonce(), returning: returning, ballot: st.claim.ballot}
+		rejoins := st.claim.astray == seatStranded && seat.Nonce == st.claim.nonce
+		st.claim = claim{nonce: st.newNonce(), ballot: st.claim.ballot}
+		if rejoins {
+			st.claim.astray = seatRejoining
+		}
 		st.returnToLeadersTerm(st.Notary.Trusted)
 		st.becomeMember(seat.Member, st.vote, st.recovery.floor)
 	case st.unseated():
@@ -125,12 +128,17 @@ func (st *seating) seatsChanged() {
 // It waits until the move is certified, since the old id's promises hold on any branch without it.
 func (st *seating) returnToLeadersTerm(certified bool) (returned bool) {
 	s := &st.claim
-	s.returning = s.returning && st.member != 0 && st.election.proof.GetTerm() < st.term && s.ballot == (ballot{st.term, st.vote})
-	if !s.returning || !certified {
+	switch {
+	case s.astray != seatRejoining:
+		return false
+	case st.member == 0 || st.election.proof.GetTerm() >= st.term || s.ballot != (ballot{st.term, st.vote}):
+		s.astray = ""
+		return false
+	case !certified:
 		return false
 	}
 	st.term, st.vote, st.recovery.floor = max(st.log.last().Term, st.election.proof.GetTerm()), 0, ledger.Point{}
-	s.returning, s.ballot = false, ballot{}
+	s.astray, s.ballot = "", ballot{}
 	return true
 }
 
@@ -184,11 +192,18 @@ func (st *seating) beatSeat() {
 		}
 		return
 	}
-	s.stranded = st.member != 0 && st.election.led() && st.election.proof.Term < st.term && !s.returning
+	switch {
+	case s.astray == seatRejoining:
+	case st.member != 0 && st.election.led() && st.election.proof.Term < st.term:
+		s.astray = seatStranded
+	default:
+		s.astray = ""
+	}
+	stranded := s.astray == seatStranded
 	seat := st.view.Seats.OfParty(st.peers.party)
 	wait := time.Duration(0)
 	switch holder := st.peers.byName[seat.Node]; {
-	case seat.Node == st.Notary.Node && st.member != 0 && !s.stranded, st.inService(holder, seat) && holder.status.GetServed(), !st.mayClaim(), st.leaving:
+	case seat.Node == st.Notary.Node && st.member != 0 && !stranded, st.inService(holder, seat) && holder.status.GetServed(), !st.mayClaim(), st.leaving:
 		s.vacantSince = st.now
 		return
 	case seat.Node == st.Notary.Node && st.member == 0 && !st.notesAreSpent():
@@ -206,7 +221,7 @@ func (st *seating) beatSeat() {
 	if st.now-s.vacantSince < wait || !caughtUp || st.seatsMoving() || st.election.leader == nil || st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout) {
 		return
 	}
-	if now := (ballot{st.term, st.vote}); s.stranded && s.ballot != now {
+	if now := (ballot{st.term, st.vote}); stranded && s.ballot != now {
 		s.nonce, s.ballot = st.newNonce(), now
 	}
 	claim := &wire.Claim{Node: st.Notary.Node, Nonce: s.nonce, SeatsAt: st.view.Seats.At}
@@ -238,7 +253,14 @@ func (st *seating) canSpare(claimant *peer, party string) bool {
 // onClaim proposes a claim, unless the seat's present holder is well.
 func (st *seating) onClaim(p *peer, data []byte) {
 	var claim wire.Claim
-	if !st.leading() || st.seatsMoving() || (p.party == st.peers.party && st.mayClaim()) || st.now-p.limits.seatMovedAt < 3*st.timing.timeout {
+	switch {
+	case !st.leading():
+		return
+	case st.seatsMoving(): // Only one seat may move at a time.
+		return
+	case p.party == st.peers.party && st.mayClaim(): // The leader holds that seat itself.
+		return
+	case st.now-p.limits.seatMovedAt < 3*st.timing.timeout: // No party may keep the seats moving.
 		return
 	}
 	seat := st.view.Seats.OfParty(p.party)

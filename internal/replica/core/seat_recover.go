@@ -16,7 +16,7 @@ import (
 // It may have forgotten votes and acknowledgements. Each of those that mattered
 // is on a majority of seats' disks, and only a minority are damaged. Its own disk
 // may be too old to say who the seats are, so it hears from every listed node, but
-// for those that seat_absent.go or holders_return.go spares:
+// for those that seat_absent.go, seat_without.go or holders_return.go spares:
 //
 //  1. It asks each for its term, and picks a target term above them all, and above any that it may have promised.
 //  2. Each moves to that term, which voids anything still under way from older
@@ -58,7 +58,8 @@ func (st *seating) beatRecovery() {
 	}
 	// If whoever held the floor has lost it since, no candidate can reach it: look again.
 	unreachable := st.now-r.waitingAt > 10*st.timing.timeout
-	if st.farewell.said || st.view.Seats.OfNode(st.Notary.Node).Member == 0 || (st.member != 0 && !unreachable) || st.view.Applied.Index < st.commit {
+	looksAgain := unreachable && st.view.Seats.OfNode(st.Notary.Node).Member != 0
+	if !st.seatState().mayRecover() && !looksAgain || st.view.Applied.Index < st.commit {
 		r.restart()
 		return
 	}

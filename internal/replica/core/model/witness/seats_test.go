@@ -74,7 +74,9 @@ func (r seatRules) first() (p pool) {
 	if r.upgraded {
 		p.disks[0].held, p.disks[1].held, p.disks[2].held, p.owed = 1, 1, 1, 1
 		p.said[0].held, p.said[1].held, p.said[2].held, p.through = 1, 1, 1, 1
+		return p
 	}
+	p.disks[absent].notice, p.disks[ownMirror].notice, p.disks[ownMirror+1].notice, p.lastEnded = 1, 1, 1, 1
 	return p
 }
 
@@ -144,8 +146,8 @@ func (r seatRules) work(p pool, n uint8, next func(pool, step)) {
 func (r seatRules) kept(p *pool) bool {
 	keeps := func(n int) bool { return p.disks[n].notice == p.disks[absent].notice }
 	pair := func(n int, either string) bool { return keeps(n) && (keeps(n+1) || r.broken == either) }
-	rivals := 0
-	for n := 1; n < seats; n++ {
+	rivals := 2 // Seats 1 and 2 keep every notice, and forget it.
+	for n := 3; n < seats; n++ {
 		if keeps(n) || n == 3 && pair(rivalsMirror, "one mirror keeps it for a rival") {
 			rivals++
 		}
@@ -155,7 +157,7 @@ func (r seatRules) kept(p *pool) bool {
 
 func (r seatRules) giveNotice(p pool, next func(pool, step)) {
 	own := p.disks[absent]
-	for n := uint8(1); n < nodes; n++ {
+	for n := uint8(3); n < nodes; n++ {
 		if slices.Contains(orders[r.order][:p.answers], n) && p.stage != asked { // Nobody will read it.
 			continue
 		}
