@@ -45,6 +45,8 @@ type LogStatus struct {
 	Overdue []string `json:"overdue,omitempty"`
 	// Holder says, of a book with three seats, that the pool knows this node to have all its writes.
 	Holder bool `json:"holder,omitempty"`
+	// Slow names the providers whose seats have slow disks or links, which may include the node's own.
+	Slow []string `json:"slow,omitempty"`
 	// Waiting says what a node that is not ready is waiting for.
 	Waiting string `json:"waiting,omitempty"`
 	// Peers has one entry for each seat.
@@ -63,6 +65,9 @@ type Peer struct {
 	Commit uint64 `json:"commit"`
 	// Agrees is whether it signed the node's Checkpoint.
 	Agrees bool `json:"agrees"`
+	// RoundTripMS is the recent mean to it, and SyncMS its own word of its last sync. Each is zero if it is not known.
+	RoundTripMS float64 `json:"round_trip_ms,omitempty"`
+	SyncMS      float64 `json:"sync_ms,omitempty"`
 }
 
 // Checkpoint is a cosigned statement of a log and its state.

@@ -1,6 +1,6 @@
 # Witnesses for outages: the models
 
-The book's witness [has been built](book-witness.md), with a simpler recovery than the one below. The models are in `internal/replica/core/model/witness`.
+The book's witness [has been built](book-witness.md), with a simpler recovery than the one below. So has [the pool's](seat-witness.md), by other rules, whose model has replaced the one below. The models are in `internal/replica/core/model/witness`.
 
 ## The problem
 

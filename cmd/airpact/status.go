@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -188,6 +189,9 @@ func (o *operator) showProviders(verdict health.Pool) {
 		o.sayf("New clearances are certified.")
 	case client.Majority:
 		o.sayf("New clearances have ONLY A MAJORITY: too few providers are voting to certify them, or a seat waits for a node of its provider.")
+	}
+	if len(verdict.Slow) > 0 {
+		o.sayf("These providers have SLOW disks or links: %s.", strings.Join(verdict.Slow, ", "))
 	}
 	switch c := verdict.Checkpoint; {
 	case c == nil:

@@ -232,6 +232,7 @@ func TestProvidersThatMayAllHaveForgottenTheirNoticesWait(t *testing.T) {
 	w.groups(bare, w.pick("e f g"))
 	w.requireProgress(10*time.Second, bare)
 	powerOff(bare)
+	w.run(time.Second)
 	clear(w.cut)
 	copies.putBack(w.pick("a b")...)
 	start(w.pick("a b"))

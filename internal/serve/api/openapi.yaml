@@ -1929,6 +1929,7 @@ components:
         commit: {type: integer}
         certified: {type: integer, description: The part of `commit` that no one provider can undo.}
         overdue: {type: array, items: {type: string}, description: The providers whose votes a seat has stopped waiting for.}
+        slow: {type: array, items: {type: string}, description: The providers whose seats have slow disks or links.}
         holder: {type: boolean, description: "Of a book with three seats: the pool knows this node to have all its writes."}
         applied: {type: integer}
         waiting: {type: string, description: "What it waits for, if it is not ready or cannot vote."}
@@ -1944,6 +1945,8 @@ components:
               heard: {type: boolean}
               commit: {type: integer}
               agrees: {type: boolean, description: It signed this node's checkpoint.}
+              round_trip_ms: {type: number, format: double, description: The recent mean. Absent unless this node hears the seat directly.}
+              sync_ms: {type: number, format: double, description: How long the seat says that its last sync took.}
         checkpoint:
           type: object
           additionalProperties: false

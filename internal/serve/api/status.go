@@ -44,11 +44,12 @@ func (s *Server) FullStatus() client.Status {
 func logStatus(s replica.Status) client.LogStatus {
 	status := client.LogStatus{
 		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
-		Certified: s.Certified, Overdue: s.Overdue, Holder: s.Holder,
+		Certified: s.Certified, Overdue: s.Overdue, Slow: s.Slow, Holder: s.Holder,
 	}
 	for _, peer := range s.Peers {
 		status.Peers = append(status.Peers, client.Peer{
 			Party: peer.Party, Node: peer.Node, Heard: peer.Heard, Commit: peer.Commit, Agrees: peer.Agrees,
+			RoundTripMS: milliseconds(peer.RoundTrip), SyncMS: milliseconds(peer.Sync),
 		})
 	}
 	if c := s.Checkpoint; c.Index > 0 {

@@ -100,7 +100,8 @@ func (c *Call) tell(began time.Time, took time.Duration) {
 	}
 	log := config.IndexLog.Status()
 	line = append(line, "route", c.Request.Pattern, "status", c.status, "not_logged", kind.skipped.Swap(0),
-		"leader", log.Leader, "overdue", strings.Join(log.Overdue, ","), "waiting", log.Waiting, "unapplied", log.Commit-min(log.Applied, log.Commit))
+		"leader", log.Leader, "overdue", strings.Join(log.Overdue, ","), "slow", strings.Join(log.Slow, ","),
+		"waiting", log.Waiting, "unapplied", log.Commit-min(log.Applied, log.Commit))
 	if config.LastSync != nil {
 		line = append(line, "last_sync_ms", milliseconds(config.LastSync()))
 	}

@@ -3,6 +3,7 @@
 package vitals
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,9 @@ var (
 	uncertified    = describe("log_uncertified_entries", "Committed entries that only a bare majority holds.", "log")
 	seatHeard      = describe("log_seat_heard", "Whether this node hears a seat directly. Only voters hear all.", "log", "party")
 	seatAgrees     = describe("log_seat_agrees", "Whether a seat has just signed the state that this node has or, while none is signed, is heard and votes.", "log", "party")
+	seatRoundTrip  = describe("log_seat_round_trip_seconds", "The recent mean round trip to a seat that this node hears directly.", "log", "party")
+	seatSync       = describe("log_seat_sync_seconds", "How long such a seat says that its last sync took.", "log", "party")
+	seatSlow       = describe("log_seat_slow", "Whether a seat's disk or link is slow.", "log", "party")
 	charterVersion = describe("charter_version", "The version of the charter in force.")
 	clockAhead     = describe("clock_ahead_seconds", "The node's clock minus the pool's present, which trails by about a quarter of a second.")
 	timeGap        = describe("pool_time_gap_seconds", "A majority's clocks minus pool time: above zero while a jump is disputed, below while pool time stands still.")
@@ -114,5 +118,10 @@ func (out gauges) log(name string, s replica.Status) {
 	for _, seat := range s.Peers {
 		out.flag(seatHeard, seat.Heard, name, seat.Party)
 		out.flag(seatAgrees, seat.Agrees, name, seat.Party)
+		out.flag(seatSlow, slices.Contains(s.Slow, seat.Party), name, seat.Party)
+		if seat.Heard {
+			out.set(seatRoundTrip, seat.RoundTrip.Seconds(), name, seat.Party)
+			out.set(seatSync, seat.Sync.Seconds(), name, seat.Party)
+		}
 	}
 }

@@ -41,6 +41,8 @@ type Pool struct {
 	Agreed bool `json:"agreed"`
 	// Assurance is the weakest that any of the nodes would give a clearance now, or "" if none is ready.
 	Assurance string `json:"assurance"`
+	// Slow names the providers whose disks or links any of the nodes finds slow.
+	Slow []string `json:"slow,omitempty"`
 	// Checkpoint is the newest that any of the nodes matches, or nil.
 	Checkpoint *client.Checkpoint `json:"checkpoint"`
 	Providers  []Provider         `json:"providers"`
@@ -65,6 +67,9 @@ func Judge(nodes ...client.Status) Pool {
 	for _, seat := range latest.Index.Peers {
 		p := Provider{ID: seat.Party, Seat: seat.Node, Leads: seat.Node != "" && seat.Node == latest.Leader}
 		p.judge(nodes)
+		if slices.ContainsFunc(nodes, func(n client.Status) bool { return slices.Contains(n.Index.Slow, p.ID) }) {
+			pool.Slow = append(pool.Slow, p.ID)
+		}
 		pool.Providers, pool.Agreed = append(pool.Providers, p), pool.Agreed && p.State == Agrees
 	}
 	return pool

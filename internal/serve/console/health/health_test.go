@@ -74,3 +74,10 @@ func TestAssuranceIsTheWeakestOnOffer(t *testing.T) {
 	require.Equal(t, client.Certified, Judge(certified, client.Status{}).Assurance)
 	require.Equal(t, client.Majority, Judge(certified, majority, certified).Assurance)
 }
+
+func TestAProviderIsSlowIfAnyNodeFindsItSo(t *testing.T) {
+	a, b := account("a"), account("b")
+	require.Empty(t, Judge(a, b).Slow)
+	a.Index.Slow, b.Index.Slow = []string{"c"}, []string{"b", "c"}
+	require.Equal(t, []string{"b", "c"}, Judge(a, b).Slow)
+}
