@@ -7,7 +7,8 @@ info:
     The HTTP interface of an Airpact node. Any node of your provider serves any call.
 
     Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
-    broken connection, repeat the same request, at any node, to learn its outcome. Give each write an `Idempotency-Key`.
+    broken connection, repeat the same request, at any node, to learn its outcome. Give each write an `Idempotency-Key`
+    that begins with `airpact:`.
     Unknown fields and parameters are refused, and so are empty and repeated parameters.
     A later release may add members to answers, so ignore any that you do not know.
     A long answer carries `next`, which is sent back as `page`.
@@ -1065,7 +1066,8 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        A new random text of up to 255 bytes for each call. After 425 nothing has changed: send the request again at once
+        `airpact:` and a new random text of up to 255 bytes for each call. A key with no such prefix is ignored.
+        After 425 nothing has changed: send the request again at once
         with that answer's `Idempotency-Key`, and keep that key for every later try. The call then never applies
         twice, and no try lands after a later verdict on the same id. It is ignored beside `Airpact-Basis`.
       schema: {type: string}
