@@ -11,6 +11,7 @@ package core
 //  2. A leader names only nodes that have all that is committed, and an entry of its term. Until the
 //     pool has answered, it waits for the old holders and the new. The pool refuses an earlier term.
 //  3. A node loses its seat only once the pool no longer names it, so that "every seat" covers the holders.
+//     A leader therefore names no node whose seat an unapplied entry may already have taken.
 //
 // holders_choose.go says whom a leader names, and holders_return.go how a node that has started uses
 // the witness. model/witness/book_test.go checks the rules.
@@ -90,10 +91,10 @@ func (hd *holders) confirmed(held uint64) uint64 {
 	return held
 }
 
-// nextMove returns the first uncommitted entry that starts a change of seats, or zero, and the seats
+// nextMove returns the first unapplied entry that starts a change of seats, or zero, and the seats
 // after it. Those depend on the roster just before it, so they are nil until that has been applied.
 func (hd *holders) nextMove() (index uint64, next *ledger.Seats) {
-	for _, index := range hd.log.seatChangesAfter(hd.commit) {
+	for _, index := range hd.log.seatChangesAfter(hd.view.Applied.Index) {
 		e := hd.log.at(index)
 		if len(e.Data) == 0 {
 			continue
@@ -104,6 +105,12 @@ func (hd *holders) nextMove() (index uint64, next *ledger.Seats) {
 		return index, next
 	}
 	return 0, nil
+}
+
+// inheritsMove reports whether an earlier leader may have changed the seats in a way that this one has yet to learn.
+func (hd *holders) inheritsMove() bool {
+	changes := hd.log.seatChangesAfter(hd.view.Applied.Index)
+	return len(changes) > 0 && hd.log.at(changes[0]).Term < hd.term
 }
 
 func seats(set []ledger.Seat, node string) bool {

@@ -1,7 +1,7 @@
 package core
 
 // This file says whom a leader wants for holders: every seat, but for one that keeps writes
-// waiting. None of it bears on safety.
+// waiting or is losing its seat. Only the second bears on safety.
 //
 // A node is dropped only while a write waits for it. Machines that lose power together do not die
 // in one instant, and a leader that dropped the first at once would leave one fewer to recover from.
@@ -37,6 +37,9 @@ func (hd *holders) choose() {
 	n, all := &hd.naming, hd.view.Seats
 	n.wanted = n.wanted[:0]
 	if len(all.Current) != ledger.BookSeats { // With fewer, every majority is all of them.
+		return
+	}
+	if hd.inheritsMove() { // Any node may have lost its seat, and it is always safe to name none.
 		return
 	}
 	majority := hd.commits.heldByMajority()

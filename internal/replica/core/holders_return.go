@@ -25,7 +25,7 @@ import (
 type comingBack struct {
 	// unchecked says that this node has its id on the mark's word alone.
 	unchecked bool
-	// lacking is Boot.Lacking, until the node counts again. No sibling recovers from it meanwhile.
+	// lacking is Boot.Lacking, until the node counts again. Two such nodes do not recover from each other.
 	lacking bool
 	// era is what the pool held once it had opened one for the present recovery, or nil.
 	era   *wire.Holding
@@ -87,17 +87,18 @@ func (hd *holders) openEra() *wire.Holding {
 func (hd *holders) vouch(silent []string, floor ledger.Point) bool {
 	heard := slices.DeleteFunc(slices.Clone(hd.seating.recovery.asking), func(node string) bool { return slices.Contains(silent, node) })
 	if len(heard) == 0 { // An era would only fence a leader that this node cannot hear.
-		return false
+		return hd.TrustDisk && len(hd.view.Seats.All()) == 1
 	}
 	era := hd.openEra()
 	if era == nil {
 		return false
 	}
-	sound := func(node string) bool {
-		return slices.Contains(era.Holders, numberOf(node)) && !hd.peers.byName[node].status.Lacking
+	witnesses := func(node string) bool {
+		bothLack := hd.back.lacking && hd.peers.byName[node].status.Lacking
+		return slices.Contains(era.Holders, numberOf(node)) && !bothLack
 	}
 	// A holder has an entry of the term in which it was named, unless two disks have gone back.
-	return hd.TrustDisk || slices.ContainsFunc(heard, sound) && floor.Term >= era.Led
+	return hd.TrustDisk || slices.ContainsFunc(heard, witnesses) && floor.Term >= era.Led
 }
 
 // areAllSilent reports whether the pool has answered this recovery, and names no node that it hears.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/replica/core"
 )
 
 // strikeBook favours what the witness is for: a node that is away for long, while another forgets what the two of them did.
@@ -103,5 +104,43 @@ func TestSchedulesOfABook(t *testing.T) {
 		gone := x.rand.IntN(len(seats))
 		start(slices.Delete(seats, gone, gone+1))
 		x.requireProgress(5*time.Second, x.all)
+	})
+}
+
+// Nodes join, stop and retire, while slow machines and disks draw out each step of a move.
+func TestSchedulesOfABookWhoseSeatsMove(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		s := bookOfThree
+		s.nodes += int(seed % 2)
+		x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+		x.verbose = effort.Replaying()
+		x.startAll()
+		x.startLoad(20 * time.Millisecond)
+		x.run(time.Second)
+		for range 14 {
+			x.witness.lateBy = x.upTo(60 * time.Millisecond)
+			x.anyNode().taskTakes = x.upTo(3 * time.Millisecond)
+			x.anyNode().syncTakes = x.upTo(15 * time.Millisecond)
+			if x.percent(50) {
+				x.govern()
+			} else if n := x.target(); n.up() {
+				n.do((*core.Core).Leave)
+				n.later(x.upTo(500*time.Millisecond), func() {
+					n.crash(x.percent(50))
+					x.restartSoon(n)
+				})
+			}
+			if x.run(x.upTo(300 * time.Millisecond)); x.percent(50) {
+				x.strike()
+			}
+			x.run(x.upTo(2 * time.Second))
+		}
+		x.heal()
+		start(x.all)
+		x.run(6 * time.Second)
+		x.mend()
+		x.requireWhole()
 	})
 }

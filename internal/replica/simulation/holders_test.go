@@ -49,7 +49,9 @@ func TestABookSurvivesAPowerCutWithAnyNodeGoneAndAnotherDiskOld(t *testing.T) {
 				harmed, sound := nodes[(gone+1)%3], nodes[(gone+2)%3]
 				old := harmed.copyDisk(true)
 				w.run(time.Second)
+				w.requireAnswer(a)
 				w.cutPower()
+				w.run(time.Second) // The last answer's commit is on no disk, and the messages that told of it are lost.
 				harmed.rebootOn(map[string]*vfs.MemFS{"whole": harmed.fs, "old": old, "empty": vfs.NewCrashableMem()}[disk])
 				sound.start()
 				w.requireProgress(4*time.Second, w.all)
@@ -317,4 +319,72 @@ func TestKnownIssueALiarAndAnOldDiskBesideAnAbsentNodeLoseABooksWrites(t *testin
 	b.rebootOn(old)
 	c.start()
 	known.Issue(t, !w.serves(b), "two nodes went on without a write that the third had answered")
+}
+
+// The leader's machine is slow, so the move is committed a while before the leader's seats show it.
+func TestANodeThatHasLostItsSeatIsNoWitnessToARecovery(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond, trusted: true})
+	a, b, c := w.leader(), w.followers()[0], w.followers()[1]
+	w.requireHolders(a, b, c)
+	old := b.copyDisk(true)
+	a.taskTakes, a.syncTakes, b.syncTakes = 15*time.Millisecond, 3*time.Millisecond, 3*time.Millisecond
+	w.witness.lateBy = 20 * time.Millisecond
+	c.do((*core.Core).Leave)
+	require.True(t, w.runUntil(5*time.Second, func() bool { return len(w.witness.holding.Holders) == 2 }))
+	w.run(25 * time.Millisecond)
+	w.groups([]*node{a, b, w.byName[c.party+"1"]})
+	require.True(t, w.runUntil(5*time.Second, func() bool { return a.seats().OfParty(c.party).Node != c.name }))
+	w.cutFromPool(w.all...)
+	w.requireAnswer(a)
+	w.run(100 * time.Millisecond)
+
+	w.cutPower()
+	clear(w.cut)
+	w.cutFromPool()
+	b.rebootOn(old)
+	c.start()
+	require.False(t, w.serves(b))
+	w.startAll()
+	w.requireWhole()
+}
+
+func TestTheOnlySeatOfABookIsTrustedWhileANewNodeIsSilent(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 1, nodes: 1, roundTrip: time.Millisecond, trusted: true})
+	seat := w.all[0]
+	w.admit(seat, "b")
+	w.groups([]*node{seat})
+	w.run(2 * time.Second)
+	seat.crash(true)
+	seat.start()
+	require.False(t, w.serves(seat))
+	seat.crash(false)
+	seat.trustDisk = true
+	seat.start()
+	require.True(t, w.serves(seat), w.describe())
+}
+
+// The new leader holds the move and has not applied what comes before it, so it cannot tell whose seat is taken.
+func TestALeaderThatInheritsAMoveDoesNotNameTheNodeThatItUnseats(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond, trusted: true})
+	a, b, c := w.leader(), w.followers()[0], w.followers()[1]
+	w.requireHolders(a, b, c)
+	b.taskTakes = time.Second
+	w.requireAnswer(a)
+	for _, n := range []*node{b, c} { // Neither hears that the move is committed.
+		n.hears = func(from *node, _ *wire.Envelope) bool { return from == b || from == c || !n.status().Moving }
+	}
+	c.do((*core.Core).Leave)
+	require.True(t, w.runUntil(5*time.Second, func() bool { return a.seats().OfParty(c.party).Node != c.name }))
+	c.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.Leaving = false // It stays after all.
+		}
+		return env
+	}
+	a.crash(false)
+	require.True(t, w.runUntil(time.Second, func() bool { return b.status().IsLeader }), w.describe())
+	require.False(t, w.runUntil(time.Second, func() bool { return c.status().Holder }))
+	b.taskTakes, b.hears, c.hears = 0, nil, nil
+	a.start()
+	w.requireHolders(a, b, w.byName[c.party+"1"])
 }

@@ -1,7 +1,11 @@
 package simulation
 
 import (
+	"hash/fnv"
+	"slices"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -14,6 +18,7 @@ type witness struct {
 	cutOff    map[*node]bool
 	lateBy    time.Duration // added to the way there
 	petitions int
+	committed uint64 // the last entry that any node has committed
 }
 
 // petition takes about as long as a clearance. While links lose messages it may fail, and land seconds later or never.
@@ -28,6 +33,7 @@ func (n *node) petition(p *wire.Petition) {
 		w.witness.holding = ledger.Witness(w.witness.holding, p)
 		w.witness.petitions++
 		w.logf("%s petitions %v, and the pool holds %v", n.name, p, w.witness.holding)
+		w.checkHolders(0)
 	}
 	switch {
 	case p == nil:
@@ -59,5 +65,29 @@ func (n *node) watchPool() {
 	n.later(time.Second, n.watchPool)
 	if cutOff := n.w.witness.cutOff; cutOff != nil {
 		n.do(func(c *core.Core) { c.SetFit(!cutOff[n]) })
+	}
+}
+
+func (n *node) noteStored(writes []core.Write) {
+	for _, write := range writes {
+		for _, e := range write.Entries {
+			n.stored = max(n.stored, e.Index)
+		}
+	}
+}
+
+// checkHolders demands that every node which the pool names has stored every committed entry.
+// A loss also takes an old disk and an absent node in that moment, which few schedules would draw.
+func (w *world) checkHolders(committed uint64) {
+	w.witness.committed = max(w.witness.committed, committed)
+	if !w.trusted || w.judge.beyondBudget {
+		return
+	}
+	for _, n := range w.all {
+		number := fnv.New64a()
+		number.Write([]byte(n.name))
+		if n.stored < w.witness.committed && slices.Contains(w.witness.holding.GetHolders(), number.Sum64()|1<<63) {
+			require.FailNow(w.t, "a holder lacks a committed entry", "%s has stored %d of %d", n.name, n.stored, w.witness.committed)
+		}
 	}
 }

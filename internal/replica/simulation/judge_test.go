@@ -92,6 +92,7 @@ func (j *judge) committed(n *node, e *ledger.Entry) {
 		require.FailNow(n.w.t, "two histories", "%s commits entry %d of term %d, but it was of term %d", n.name, e.Index, e.Term, first.Term)
 	}
 	j.history[e.Index] = e.Point
+	n.w.checkHolders(e.Index)
 }
 
 // applied checks that a command was proposed, and has one place and one verdict.

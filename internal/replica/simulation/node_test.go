@@ -46,6 +46,7 @@ type node struct {
 	resume      *core.Resume
 	undos       int
 	undoneAfter uint64 // the most that it called certified at an undo
+	stored      uint64 // the last entry that any of its disks has had
 	*process
 	drive
 
@@ -252,6 +253,7 @@ func (n *node) writeSoon() {
 			n.failed(err)
 			return
 		}
+		n.noteStored(p.writes)
 		n.later(w.upTo(200*time.Microsecond), func() {
 			if p.writes = slices.Delete(p.writes, 0, count); len(p.writes) > 0 {
 				n.writeSoon()
@@ -370,6 +372,7 @@ func (n *node) install(f core.Fetch, stream []byte) {
 	}
 	if err == nil {
 		n.w.judge.installs++
+		n.stored = max(n.stored, view.Applied.Index)
 		view.Position, n.uncertified = n.machine.Seq(), nil
 	}
 	n.later(n.w.upTo(100*time.Millisecond), func() {
