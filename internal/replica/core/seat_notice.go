@@ -149,6 +149,10 @@ func (st *seating) needNotice() {
 	if g.state != noticeUnused || st.member == 0 || !st.givesNotices(party) {
 		return
 	}
+	succeeds := func(p *peer) bool { return p.party == party && st.alive(p) && p.status.GetMember() > st.member }
+	if slices.ContainsFunc(st.peers.list, succeeds) { // A new notice would void that sibling's.
+		return
+	}
 	g.state = noticeAsked
 	g.notice = noticeAfter(max(st.log.last().Index, st.recovery.floor.Index, st.notices.heard[party].index()))
 	st.keepNotice(party, g.notice)
@@ -280,10 +284,11 @@ func (st *seating) beatNotice() {
 	}
 }
 
-// mirrors names the siblings that this node hears, or those that it does not.
-func (st *seating) mirrors(heard bool) (names []string) {
+// mirrors names the siblings that could keep a notice, or those that are silent or have a hung disk.
+func (st *seating) mirrors(able bool) (names []string) {
 	for _, p := range st.peers.list {
-		if p.party == st.peers.party && st.alive(p) == heard {
+		writes := st.alive(p) && p.status.GetWriteMicros() < uint64(time.Second.Microseconds())
+		if p.party == st.peers.party && writes == able {
 			names = append(names, p.name)
 		}
 	}

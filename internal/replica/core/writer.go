@@ -152,14 +152,14 @@ func (c *Core) acknowledge(after uint64) {
 	}
 }
 
-// writeTime returns how long the disk has lately taken over a write that someone waits for.
+// writeTime returns how long the disk has lately taken over a write that someone waits for, or over one that has stalled.
 func (c *Core) writeTime() (took time.Duration) {
 	const remembered = 5 * time.Second
 	w := &c.writer
 	if c.now-w.tookAt < remembered {
 		took = w.took
 	}
-	if len(w.pending) > 0 && w.pending[0].sync {
+	if len(w.pending) > 0 && w.pending[0].sync || c.diskStalled() {
 		took = max(took, c.now-w.pending[0].since)
 	}
 	return took

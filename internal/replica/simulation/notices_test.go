@@ -133,6 +133,31 @@ func TestANoticeOutlastsItsMirrorsAndARestart(t *testing.T) {
 	w.requireProgress(10*time.Second, w.running())
 }
 
+// It would replace its successor's notice with one that too few nodes can keep.
+func TestAFormerSeatThatCatchesUpSlowlyLeavesItsPartysNoticeAlone(t *testing.T) {
+	w := newPatientPool(t, 1, fifteen)
+	former := w.byName["c0"]
+	former.crash(false)
+	w.run(5 * time.Second)
+	powerOff(w.pick("c2"))
+	w.run(time.Second)
+	powerOff(w.pick("d e"))
+	w.run(time.Second)
+	former.taskTakes = 4 * time.Second
+	former.start()
+	w.run(3 * time.Second)
+	former.taskTakes = 0
+	w.requireProgress(10*time.Second, w.running())
+}
+
+func TestASeatGivesNoticeOnceAMirrorsDiskHangs(t *testing.T) {
+	w := newPatientPool(t, 1, fifteen)
+	w.byName["c2"].diskUntil = w.now + time.Hour
+	w.run(3 * time.Second)
+	powerOff(w.pick("d e"))
+	w.requireProgress(10*time.Second, w.pick("a b c0 c1"))
+}
+
 // Disks from before there were notices know of none, and nor do those of a party with one mirror.
 func TestARecoveryWaitsForASeatOfWhichNoNoticeIsKnown(t *testing.T) {
 	t.Parallel()
@@ -282,6 +307,21 @@ func TestKnownIssueAMirrorThatFailsWithTwoProvidersStopsThePool(t *testing.T) {
 	w.requireProgress(10*time.Second, w.running())
 	require.True(t, served || strings.Contains(waiting, "a fourth provider or c2"), waiting)
 	known.Issue(t, served, "eight nodes wait for %s", waiting)
+}
+
+// Its seat must give notice from the moment that the charter lists two mirrors.
+func TestKnownIssueAThirdNodeThatIsAddedToABareMajorityStopsThePoolUntilItStarts(t *testing.T) {
+	w := newPatientPool(t, 1, five)
+	seat := w.byName["c0"]
+	powerOff(w.pick("d e"))
+	w.requireProgress(10*time.Second, w.running())
+	w.add(seat, "c", "c2")
+	w.groups(w.running())
+	w.run(2 * time.Second)
+	served, waiting := w.serves(seat), seat.status().Waiting
+	clear(w.cut)
+	w.requireProgress(10*time.Second, w.running())
+	known.Issue(t, served, "three providers wait for %s", waiting)
 }
 
 // Each round takes nodes away, cuts the power, puts back every disk that the budget allows, and keeps a seat down or cut off.
