@@ -20,8 +20,9 @@ type Witness struct {
 }
 
 // Serve has pool answer for book, and tells book whenever an answer may have been undone, until ctx ends.
+// A new roster counts as that, since the pool forgets the holders of a provider that it removes and admits again.
 func (w *Witness) Serve(ctx context.Context, pool, book *Replica) {
-	told := pool.Undos()
+	told := pool.epoch()
 	w.pool.Store(pool)
 	for tick := time.Tick(watchEvery); ; {
 		select {
@@ -29,11 +30,25 @@ func (w *Witness) Serve(ctx context.Context, pool, book *Replica) {
 			return
 		case <-tick:
 		}
-		if undos := pool.Undos(); undos != told {
-			told = undos
+		if present := pool.epoch(); present != told {
+			told = present
 			book.current.Load().with((*core.Core).ForgetHolders)
 		}
 	}
+}
+
+// Within one epoch, a pool keeps all that it has answered.
+type epoch struct {
+	undos  int
+	roster uint64
+}
+
+func (r *Replica) epoch() epoch {
+	e := epoch{undos: r.Undos()}
+	if saved := r.saved.Load(); saved != nil {
+		e.roster = saved.Version
+	}
+	return e
 }
 
 // ask returns what the pool holds after a petition, or nil if that is unknown.
