@@ -1,6 +1,6 @@
 # Trying to break the two witnesses
 
-A second reader went through [the book's witness](book-witness.md) and [the seats' notices](witnesses.md), looking first at what their models leave out. That is where every fault was.
+A second reader went through [the book's witness](book-witness.md) and [the seats' notices](seat-witness.md), looking first at what their models leave out. That is where every fault was.
 
 ## A loss of confirmed writes
 
