@@ -35,6 +35,7 @@ var layers = [][]string{
 	{"internal/provider/feed", "internal/provider/receipt", "internal/provider/records"},
 	{"internal/provider/fail", "internal/provider/secret"},
 	{"internal/provider/attempts"},
+	{"internal/provider/turns"},
 	{"internal/provider/book"},
 	{"internal/replica"},
 	{"internal/mavlink"},

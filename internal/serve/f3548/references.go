@@ -133,18 +133,25 @@ func (s *Server) put(k kind) handler {
 		if err != nil {
 			return err
 		}
-		release, err := s.admit(ctx, c.caller.Subject, id, put, plan)
-		if err != nil {
-			return s.settleRefusal(ctx, c, id, err)
-		}
-		defer release()
 		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
-		class := replica.Ordinary
-		if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
-			class = replica.Urgent
-		}
-		return s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
+		return s.inTurn(ctx, id, s.file(ctx, c, k, id, put, plan))
 	}
+}
+
+// file sees a valid write of a reference through the log.
+func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wire.PutReference, plan *geo.Plan) error {
+	class := replica.Ordinary
+	if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
+		class = replica.Urgent
+	} else {
+		s.Proposer.Turns().GiveWay(ctx, id, plan)
+	}
+	release, err := s.admit(ctx, c.caller.Subject, id, put, plan)
+	if err != nil {
+		return s.settleRefusal(ctx, c, id, err)
+	}
+	defer release()
+	return s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
 }
 
 // admit holds a write to its subject's limits and suspension, and counts it until release is called.

@@ -22,6 +22,8 @@ type filing struct {
 	// probe is nil if it needs no key.
 	probe *probe
 	key   map[index.Token]bool
+	// lacks is set once the key has been checked.
+	lacks func(*Reference) bool
 }
 
 func (c *command) putReference(put *wire.PutReference) step {
@@ -32,7 +34,7 @@ func (c *command) putReference(put *wire.PutReference) step {
 	if err := f.prepare(); err != nil {
 		return answer(refuse(Invalid, "%v", err))
 	}
-	return f.apply
+	return func(s *state) *Result { return f.noteRace(f.apply(s)) }
 }
 
 // check finds what is wrong with the filing in any state.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -29,6 +30,7 @@ func (f *filing) checkKey(s *state, constraints bool) *Result {
 	lacks := func(r *Reference) bool {
 		return r != nil && r.ID != f.id && !f.key[r.Token] && (constraints || !r.IsConstraint())
 	}
+	f.lacks = lacks
 	var missing found
 	var under map[index.ID]bool
 	claimed := false
@@ -58,7 +60,7 @@ func (f *filing) checkKey(s *state, constraints bool) *Result {
 	case f.former: // v0.4.0 asked only for what the plan overlaps.
 		return nil
 	case f.checked() == 0:
-		return f.leaveToProposer(lacks)
+		return f.leaveToProposer()
 	case most:
 		return tooCrowded()
 	default:
@@ -84,15 +86,48 @@ func tooCrowded() *Result {
 }
 
 // leaveToProposer returns the result with which a node can check the key itself.
-func (f *filing) leaveToProposer(lacks func(*Reference) bool) *Result {
-	m, result := f.machine, tooCrowded()
-	cursor := m.index.Cursor()
+func (f *filing) leaveToProposer() *Result {
+	result, cursor := tooCrowded(), f.machine.index.Cursor()
 	result.CheckKey = func(ctx context.Context) (*Result, uint64, error) {
-		missing, err := m.search(ctx, f.probe)
-		maps.DeleteFunc(missing, func(_ index.ID, r *Reference) bool { return !lacks(r) || m.Availability(r) == wire.Availability_Down })
+		missing, err := f.missingNow(ctx)
 		return lacking(missing), cursor, err
 	}
 	return result
+}
+
+// missingNow checks the key on this copy, outside the ordered step. It waives managers that are Down.
+func (f *filing) missingNow(ctx context.Context) (found, error) {
+	m := f.machine
+	missing, err := m.search(ctx, f.probe)
+	maps.DeleteFunc(missing, func(_ index.ID, r *Reference) bool { return !f.lacks(r) || m.Availability(r) == wire.Availability_Down })
+	return missing, err
+}
+
+// noteRace tells the index's watcher of a final result, which it returns.
+func (f *filing) noteRace(result *Result) *Result {
+	if result.Outcome == Again || result.CheckKey != nil {
+		return result
+	}
+	lost := len(result.Missing) > 0 && f.put.GetPriority() == 0 && f.lacks != nil
+	f.machine.index.NoteRace(index.Race{Provider: f.party, Manager: f.Manager, ID: f.id, Plan: f.plan, Lost: lost})
+	if lost {
+		result.Relist = func(ctx context.Context) *Result { return f.relist(ctx, result) }
+	}
+	return result
+}
+
+// relist brings a refusal's list up to date. It keeps the old list if it can make no other.
+func (f *filing) relist(ctx context.Context, refusal *Result) *Result {
+	missing, err := f.missingNow(ctx)
+	if err != nil {
+		return refusal
+	}
+	for _, listed := range refusal.Missing { // Those under the plan are not waived.
+		if r := f.machine.Reference(listed.ID); f.lacks(r) && f.machine.Availability(r) == wire.Availability_Down {
+			missing.add(r)
+		}
+	}
+	return cmp.Or(lacking(missing), refusal)
 }
 
 // claim follows the refusal of a key. The index gives a priority above 0 a claim, if nothing else stands in its way.

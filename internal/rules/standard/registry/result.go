@@ -80,6 +80,9 @@ type Result struct {
 	// CheckKey is set if the key was too costly to check in the log. It checks it on this
 	// copy, on any goroutine, and returns the refusal or else the command's next Checked.
 	CheckKey func(context.Context) (refusal *Result, checked uint64, err error)
+	// Relist is set if a write of priority 0 was refused for its key. It returns the refusal
+	// with what the key lacks by now on this copy, and may run on any goroutine.
+	Relist func(context.Context) *Result
 }
 
 func answer(r *Result) step { return func(*state) *Result { return r } }

@@ -1,0 +1,230 @@
+// Package turns keeps writers that make their own keys from starving each other.
+//
+// Sixteen clients query one hub, and each writes with the tokens that it saw. The first commit
+// makes the other fifteen keys stale. They all try again, and the client nearest the log's leader
+// wins again. The furthest never does.
+//
+// So a write that loses twice takes a place in a line. Its node keeps the refusal back until those
+// ahead have had their turns (AwaitTurn). During its own turn, every node keeps back other writes to
+// that sky (GiveWay), so the tokens that its client now reads are still current when it writes.
+//
+// Nodes exchange nothing for this. Refusals are in the log, so each node works out the same line,
+// and times the turns on its own clock. A line only delays requests, and the index still checks
+// every key. So a node that has just started, or that ignores the line, costs others one more try.
+// journal/turns-at-a-hub.md has the options and the figures.
+package turns
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// A turn lasts at most turnSlack and turnRoundTrips of the charter's. A query and a write take two
+	// and a half, so there is room to ask other managers for their tokens, or to try twice more.
+	turnSlack, turnRoundTrips = 250 * time.Millisecond, 8
+	// longestWait bounds each wait of a request. A writer that is answered early keeps its place.
+	longestWait = 2 * time.Second
+	// mostPlaces is how many one provider may have.
+	mostPlaces = 64
+)
+
+// Line is one node's view of who waits for which sky.
+type Line struct {
+	provider  string
+	roundTrip func() time.Duration
+	// length is len(places), for writes to read with no lock.
+	length atomic.Int32
+
+	mu sync.Mutex
+	// places is sorted by round, and then by arrival.
+	places []*place
+	losers losers
+	waste  waste
+}
+
+// write names all the tries of one write.
+type write struct {
+	provider string
+	id       index.ID
+}
+
+// place is a write in the line. It waits, then has its turn, and then leaves; or it leaves early.
+type place struct {
+	write
+	manager string
+	sky     sky
+	// rivals are the places whose sky meets this one's. No two rivals have a turn at once.
+	rivals []*place
+	// round shares turns among managers: each has one place in a round, however many it asks for.
+	round int
+	// lapse is set once the turn has begun.
+	lapse *time.Timer
+	// called is closed when it waits no longer, and left when it has left.
+	called, left chan struct{}
+}
+
+func (p *place) hasTurn() bool { return p.lapse != nil }
+
+// New returns the line at one of a provider's nodes, which follows that node's index.
+func New(provider string, x *index.Index) *Line {
+	l := &Line{provider: provider, roundTrip: func() time.Duration { return x.Charter().RoundTrip() }}
+	x.WatchRaces(l.note)
+	return l
+}
+
+// GiveWay comes before a write of priority 0 is proposed. It waits for the turns that the write could spoil.
+// It need not wait for later ones: a turn that is used makes the write's key stale, and so harmless.
+func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
+	if l.length.Load() == 0 {
+		return
+	}
+	wanted := skyOf(plan)
+	var turns []chan struct{}
+	l.mu.Lock()
+	for _, p := range l.places {
+		if p.hasTurn() && p.write != (write{l.provider, id}) && p.sky.meets(&wanted) {
+			turns = append(turns, p.left)
+		}
+	}
+	l.mu.Unlock()
+	await(ctx, turns...)
+}
+
+// AwaitTurn comes before a refusal for a key is answered. It reports whether the
+// write is in the line. The caller must then list afresh what the key lacks.
+func (l *Line) AwaitTurn(ctx context.Context, id index.ID) bool {
+	l.mu.Lock()
+	p := l.find(write{l.provider, id})
+	l.mu.Unlock()
+	if p != nil {
+		await(ctx, p.called)
+	}
+	return p != nil
+}
+
+// await holds up no other request, and leaves this one at least half of its time.
+func await(ctx context.Context, events ...chan struct{}) {
+	if len(events) == 0 {
+		return
+	}
+	limit := longestWait
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/2)
+	}
+	admission.Of(ctx).StepAside()
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for _, event := range events {
+		select {
+		case <-event:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// note follows the log.
+func (l *Line) note(r index.Race) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := write{r.Provider, r.ID}
+	switch p := l.find(w); {
+	case !r.Lost:
+		l.losers.forget(w)
+		l.remove(func(other *place) bool { return other == p })
+	case p == nil: // One that loses again keeps its place, or what is left of its turn.
+		l.join(r, l.losers.add(w))
+	}
+}
+
+func (l *Line) find(w write) *place {
+	if i := slices.IndexFunc(l.places, func(p *place) bool { return p.write == w }); i >= 0 {
+		return l.places[i]
+	}
+	return nil
+}
+
+// join gives a loser a place, if it is due one.
+func (l *Line) join(r index.Race, lostBefore bool) {
+	p := &place{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
+	held := 0
+	for _, other := range l.places {
+		if other.provider == p.provider {
+			held++
+		}
+	}
+	if held >= mostPlaces || !p.sky.isLocal() || l.waste.bars(p) {
+		return
+	}
+	for _, other := range l.places {
+		if other.sky.meets(&p.sky) {
+			p.rivals = append(p.rivals, other)
+		}
+	}
+	if len(p.rivals) > 0 {
+		p.round = p.rivals[0].round + 1
+	} else if !lostBefore { // Most writes that lose once win next time, and nobody need wait for those.
+		return
+	}
+	for _, rival := range p.rivals {
+		rival.rivals = append(rival.rivals, p)
+		if rival.provider == p.provider && rival.manager == p.manager {
+			p.round = rival.round + 1
+		}
+	}
+	p.called, p.left = make(chan struct{}), make(chan struct{})
+	at, _ := slices.BinarySearchFunc(l.places, p.round+1, func(other *place, round int) int { return other.round - round })
+	l.places = slices.Insert(l.places, at, p)
+	l.advance()
+}
+
+func (l *Line) remove(leaves func(*place) bool) {
+	before := len(l.places)
+	l.places = slices.DeleteFunc(l.places, func(p *place) bool {
+		if !leaves(p) {
+			return false
+		}
+		for _, rival := range p.rivals {
+			rival.rivals = slices.DeleteFunc(rival.rivals, func(other *place) bool { return other == p })
+		}
+		if close(p.left); p.hasTurn() {
+			p.lapse.Stop()
+		} else {
+			close(p.called)
+		}
+		return true
+	})
+	if len(l.places) < before {
+		l.advance()
+	}
+}
+
+// advance follows each change of the places. It begins the turn of each that no rival is ahead of.
+func (l *Line) advance() {
+	l.length.Store(int32(len(l.places)))
+	ahead := make(map[*place]bool, len(l.places))
+	for _, p := range l.places {
+		if !p.hasTurn() && !slices.ContainsFunc(p.rivals, func(rival *place) bool { return rival.hasTurn() || ahead[rival] }) {
+			p.lapse = time.AfterFunc(turnSlack+turnRoundTrips*l.roundTrip(), func() { l.lapsed(p) })
+			close(p.called)
+		}
+		ahead[p] = true
+	}
+}
+
+// lapsed ends a turn that was not used, and the places of any who have now wasted too many.
+func (l *Line) lapsed(p *place) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.find(p.write) == p {
+		l.waste.charge(p)
+		l.remove(func(other *place) bool { return other == p || l.waste.bars(other) })
+	}
+}
