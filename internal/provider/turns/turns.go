@@ -8,6 +8,9 @@
 // ahead have had their turns (AwaitTurn). During its own turn, every node keeps back other writes to
 // that sky (GiveWay), so the tokens that its client now reads are still current when it writes.
 //
+// A standard client queries before it writes, which would take nearly half of each turn. So it is
+// called one turn early, and its query, once proved fresh, waits for its turn to begin (AwaitView).
+//
 // Nodes exchange nothing for this. Refusals are in the log, so each node works out the same line,
 // and times the turns on its own clock. A line only delays requests, and the index still checks
 // every key. So a node that has just started, or that ignores the line, costs others one more try.
@@ -67,8 +70,21 @@ type place struct {
 	round int
 	// lapse is set once the turn has begun.
 	lapse *time.Timer
-	// called is closed when it waits no longer, and left when it has left.
-	called, left chan struct{}
+	// queried says that its client was called early, and so should have sent its query before the turn.
+	queried bool
+	// These come in this order: its refusal may be answered, its turn has begun, it has left.
+	called, begun, left event
+}
+
+// event happens once, under Line.mu.
+type event chan struct{}
+
+func (e event) fire() {
+	select {
+	case <-e:
+	default:
+		close(e)
+	}
 }
 
 func (p *place) hasTurn() bool { return p.lapse != nil }
@@ -87,7 +103,7 @@ func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
 		return
 	}
 	wanted := skyOf(plan)
-	var turns []chan struct{}
+	var turns []event
 	l.mu.Lock()
 	for _, p := range l.places {
 		if p.hasTurn() && p.write != (write{l.provider, id}) && p.sky.meets(&wanted) {
@@ -95,7 +111,7 @@ func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
 		}
 	}
 	l.mu.Unlock()
-	await(ctx, turns...)
+	await(ctx, longestWait, turns...)
 }
 
 // AwaitTurn comes before a refusal for a key is answered. It reports whether the
@@ -105,17 +121,47 @@ func (l *Line) AwaitTurn(ctx context.Context, id index.ID) bool {
 	p := l.find(write{l.provider, id})
 	l.mu.Unlock()
 	if p != nil {
-		await(ctx, p.called)
+		await(ctx, longestWait, p.called)
 	}
 	return p != nil
 }
 
+// AwaitView comes between a query's barrier and its search. If the manager is next in line
+// for some of the area, it waits for that turn, so that the answer is not stale at once.
+func (l *Line) AwaitView(ctx context.Context, provider, manager string, area *geo.Plan) (waited bool) {
+	if l.length.Load() == 0 {
+		return false
+	}
+	next := l.nextOf(provider, manager, skyOf(area))
+	if next != nil {
+		await(ctx, l.turn()/2, next.begun)
+	}
+	return next != nil
+}
+
+// nextOf returns nil if the query may be for a turn that has begun.
+func (l *Line) nextOf(provider, manager string, area sky) (next *place) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.places {
+		switch {
+		case p.provider != provider || p.manager != manager || !p.sky.meets(&area):
+		case p.hasTurn() && !p.queried:
+			return nil
+		case !p.hasTurn() && p.queried:
+			next = p
+		}
+	}
+	return next
+}
+
+func (l *Line) turn() time.Duration { return turnSlack + turnRoundTrips*l.roundTrip() }
+
 // await holds up no other request, and leaves this one at least half of its time.
-func await(ctx context.Context, events ...chan struct{}) {
+func await(ctx context.Context, limit time.Duration, events ...event) {
 	if len(events) == 0 {
 		return
 	}
-	limit := longestWait
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)/2)
 	}
@@ -139,8 +185,10 @@ func (l *Line) note(r index.Race) {
 	case !r.Lost:
 		l.losers.forget(w)
 		l.remove(func(other *place) bool { return other == p })
-	case p == nil: // One that loses again keeps its place, or what is left of its turn.
+	case p == nil:
 		l.join(r, l.losers.add(w))
+	case p.hasTurn(): // One that loses again keeps its place, or what is left of its turn.
+		p.queried = false
 	}
 }
 
@@ -179,7 +227,7 @@ func (l *Line) join(r index.Race, lostBefore bool) {
 			p.round = rival.round + 1
 		}
 	}
-	p.called, p.left = make(chan struct{}), make(chan struct{})
+	p.called, p.begun, p.left = make(event), make(event), make(event)
 	at, _ := slices.BinarySearchFunc(l.places, p.round+1, func(other *place, round int) int { return other.round - round })
 	l.places = slices.Insert(l.places, at, p)
 	l.advance()
@@ -194,11 +242,12 @@ func (l *Line) remove(leaves func(*place) bool) {
 		for _, rival := range p.rivals {
 			rival.rivals = slices.DeleteFunc(rival.rivals, func(other *place) bool { return other == p })
 		}
-		if close(p.left); p.hasTurn() {
+		if p.hasTurn() {
 			p.lapse.Stop()
-		} else {
-			close(p.called)
 		}
+		p.called.fire()
+		p.begun.fire()
+		p.left.fire()
 		return true
 	})
 	if len(l.places) < before {
@@ -206,14 +255,21 @@ func (l *Line) remove(leaves func(*place) bool) {
 	}
 }
 
-// advance follows each change of the places. It begins the turn of each that no rival is ahead of.
+// advance follows each change of the places. It begins the turn of each that no rival is ahead of, and calls the next.
 func (l *Line) advance() {
 	l.length.Store(int32(len(l.places)))
 	ahead := make(map[*place]bool, len(l.places))
 	for _, p := range l.places {
-		if !p.hasTurn() && !slices.ContainsFunc(p.rivals, func(rival *place) bool { return rival.hasTurn() || ahead[rival] }) {
-			p.lapse = time.AfterFunc(turnSlack+turnRoundTrips*l.roundTrip(), func() { l.lapsed(p) })
-			close(p.called)
+		switch {
+		case p.hasTurn():
+		case slices.ContainsFunc(p.rivals, func(rival *place) bool { return ahead[rival] && !rival.hasTurn() }):
+		case !slices.ContainsFunc(p.rivals, (*place).hasTurn):
+			p.lapse = time.AfterFunc(l.turn(), func() { l.lapsed(p) })
+			p.called.fire()
+			p.begun.fire()
+		case p.manager != "": // A raw reservation's client takes its tokens from the refusal.
+			p.called.fire()
+			p.queried = true
 		}
 		ahead[p] = true
 	}

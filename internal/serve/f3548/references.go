@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -87,6 +88,9 @@ func (s *Server) query(k kind) handler {
 		area, err := s.readQuery(ctx, c)
 		if err != nil {
 			return err
+		}
+		if !k.constraint && s.Proposer.Turns().AwaitView(ctx, c.caller.Provider, c.caller.Subject, area) {
+			admission.Of(ctx).Continue()
 		}
 		found, err := s.search(ctx, area, k)
 		if err == nil {
