@@ -98,7 +98,7 @@ func isTemporary(v *index.Verdict) bool {
 // isTemporaryOrMissed also counts a refusal for nothing but missed tokens. This node took a
 // flight's key from its own copy of the index, so it is for this node to take it again.
 func isTemporaryOrMissed(v *index.Verdict) bool {
-	return isTemporary(v) || v.LacksOnlyTokens()
+	return isTemporary(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
 }
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.

@@ -7,8 +7,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -32,9 +30,6 @@ func (p *Provider) Commit(ctx context.Context, c Caller, id index.ID, r *Request
 	if err != nil {
 		return nil, false, err
 	}
-	if r.Priority == 0 {
-		p.proposer.Turns().GiveWay(ctx, id, commit.Plan)
-	}
 	return p.commitRaw(ctx, classOf(r.Priority), commit)
 }
 
@@ -56,43 +51,22 @@ func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, 
 }
 
 func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Entry, bool, error) {
-	v, err := p.decideRaw(ctx, class, commit)
+	defer p.index.EndWrite()
+	if err := p.beginWrite(ctx, class, commit.ID, commit.Repeats); err != nil {
+		return nil, false, err
+	}
+	v, err := p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		commit.Basis = basis
+		return commit, nil
+	}, isTemporary)
 	if err != nil {
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
-		return nil, false, p.refusal(ctx, inTurn(ctx, p.proposer, commit, v), commit, nil)
+		return nil, false, p.refusal(ctx, v, commit, nil)
 	}
 	p.outdateRemoval(ctx, v)
 	return v.Entry, v.Outcome == index.Created, nil
-}
-
-func (p *Provider) decideRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Verdict, error) {
-	defer p.index.EndWrite()
-	if err := p.beginWrite(ctx, class, commit.ID, commit.Repeats); err != nil {
-		return nil, err
-	}
-	return p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {
-		commit.Basis = basis
-		return commit, nil
-	}, isTemporary)
-}
-
-// inTurn keeps back a refusal for a stale key until the writer's turn, and then lists what the key lacks by now.
-func inTurn(ctx context.Context, p *attempts.Proposer, commit *index.Commit, v *index.Verdict) *index.Verdict {
-	if !v.LacksOnlyTokens() || !p.Turns().AwaitTurn(ctx, commit.ID) {
-		return v
-	}
-	admission.Of(ctx).Continue()
-	now, err := p.Index.Reader(ctx).Check(p.Provider, commit)
-	if err != nil || now.Outcome != index.Done {
-		return v
-	}
-	relisted := *v
-	if missed := now.MissedBy(commit.Key); len(missed) > 0 {
-		relisted.Missed, relisted.Delay = missed, now.Delay
-	}
-	return &relisted
 }
 
 // outdateRemoval marks the note of an earlier entry's removal once its id is used again, or the note would

@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/turns"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -73,9 +72,6 @@ type Proposer struct {
 	rare rareLine
 	// searches holds a *searching for each operator.
 	searches sync.Map
-
-	turns     *turns.Line
-	turnsMade sync.Once
 }
 
 // Try is the command of one attempt.

@@ -279,7 +279,6 @@ type moment struct {
 
 // Run keeps the node's recent past until ctx ends.
 func (p *Proposer) Run(ctx context.Context) {
-	p.Turns() // The line must follow the log before this node has a write of its own.
 	for h := &p.past; ctx.Err() == nil; Pause(ctx, noteInterval) {
 		undos := p.Log.Undos()
 		if p.Log.Available() != nil { // The index may still show what has been undone.

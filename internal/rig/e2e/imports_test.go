@@ -35,7 +35,6 @@ var layers = [][]string{
 	{"internal/provider/feed", "internal/provider/receipt", "internal/provider/records"},
 	{"internal/provider/fail", "internal/provider/secret"},
 	{"internal/provider/attempts"},
-	{"internal/provider/turns"},
 	{"internal/provider/book"},
 	{"internal/replica"},
 	{"internal/mavlink"},

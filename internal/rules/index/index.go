@@ -19,11 +19,10 @@ type Index struct {
 	ordered   sync.Mutex
 	observers []*Observer
 	// surveyed is what OnSurveyed set. It and the rest are this node's own, and no part of the state.
-	surveyed    atomic.Pointer[func(*Surveyed)]
-	echoes      byProvider[echoes]
-	raceWatcher atomic.Pointer[func(Race)]
-	calls       byProvider[calls]
-	forecasts   byProvider[forecast]
+	surveyed  atomic.Pointer[func(*Surveyed)]
+	echoes    byProvider[echoes]
+	calls     byProvider[calls]
+	forecasts byProvider[forecast]
 	// callsSince is the Seq from which this node has applied the log itself.
 	callsSince atomic.Uint64
 	// writing counts this node's own writes that are under way.
@@ -153,7 +152,6 @@ func (x *Index) apply(party string, p *Prepared) *Verdict {
 	v := s.judge(party, p)
 	v.Seq = s.seq
 	x.noteEchoes(party, p.key, p.command, v)
-	x.noteRawRace(party, p.command, v)
 	x.noteCall(party, p.key, p.command, v)
 	if s.clock.steady != s.shownSteady.Load() {
 		x.correctForecasts(s)

@@ -89,7 +89,7 @@ func (s *Server) query(k kind) handler {
 		if err != nil {
 			return err
 		}
-		if !k.constraint && s.Proposer.Turns().AwaitView(ctx, c.caller.Provider, c.caller.Subject, area) {
+		if !k.constraint && s.turns.AwaitView(ctx, c.caller.Provider, c.caller.Subject, area) {
 			admission.Of(ctx).Continue()
 		}
 		found, err := s.search(ctx, area, k)
@@ -148,7 +148,7 @@ func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wi
 	if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
 		class = replica.Urgent
 	} else {
-		s.Proposer.Turns().GiveWay(ctx, id, plan)
+		s.turns.GiveWay(ctx, id, plan)
 	}
 	release, err := s.admit(ctx, c.caller.Subject, id, put, plan)
 	if err != nil {

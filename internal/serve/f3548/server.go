@@ -8,6 +8,7 @@
 // A request's access token names a subject, and the provider that vouches for it. A read takes
 // a barrier and looks at this node's copy. A write is proposed as a native one is (propose.go),
 // and only by a node of the subject's own provider: any other node relays it there (relay.go).
+// Writers whose keys keep going stale take turns (package turns).
 //
 // A node also calls its own provider's USSs, and never a rival's: to tell them of native
 // changes (notify.go), and to learn the priorities of their intents (learn.go).
@@ -36,6 +37,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/serve/api"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
+	"github.com/airpact/airpact/internal/serve/f3548/turns"
 )
 
 // clockDoubt is how far a node's clock may be ahead of pool time, and still declare a token expired.
@@ -74,6 +76,7 @@ type Server struct {
 	usses    *usses
 	notifier *notifier
 	learner  *learner
+	turns    *turns.Line
 }
 
 // call is a request whose token has been checked.
@@ -94,7 +97,7 @@ type route struct {
 
 // New adds the standard's routes to an API server. The caller then calls Run.
 func New(config Config, to *api.Server) *Server {
-	s := &Server{Config: config, api: to}
+	s := &Server{Config: config, api: to, turns: turns.New(config.Provider, config.Registry)}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
 	if s.Subjects != nil {
 		s.Subjects.Oversee(s)

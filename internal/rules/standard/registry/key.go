@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"context"
 	"maps"
 
@@ -101,33 +100,6 @@ func (f *filing) missingNow(ctx context.Context) (found, error) {
 	missing, err := m.search(ctx, f.probe)
 	maps.DeleteFunc(missing, func(_ index.ID, r *Reference) bool { return !f.lacks(r) || m.Availability(r) == wire.Availability_Down })
 	return missing, err
-}
-
-// noteRace tells the index's watcher of a final result, which it returns.
-func (f *filing) noteRace(result *Result) *Result {
-	if result.Outcome == Again || result.CheckKey != nil {
-		return result
-	}
-	lost := len(result.Missing) > 0 && f.put.GetPriority() == 0 && f.lacks != nil
-	f.machine.index.NoteRace(index.Race{Provider: f.party, Manager: f.Manager, ID: f.id, Plan: f.plan, Lost: lost})
-	if lost {
-		result.Relist = func(ctx context.Context) *Result { return f.relist(ctx, result) }
-	}
-	return result
-}
-
-// relist brings a refusal's list up to date. It keeps the old list if it can make no other.
-func (f *filing) relist(ctx context.Context, refusal *Result) *Result {
-	missing, err := f.missingNow(ctx)
-	if err != nil {
-		return refusal
-	}
-	for _, listed := range refusal.Missing { // Those under the plan are not waived.
-		if r := f.machine.Reference(listed.ID); f.lacks(r) && f.machine.Availability(r) == wire.Availability_Down {
-			missing.add(r)
-		}
-	}
-	return cmp.Or(lacking(missing), refusal)
 }
 
 // claim follows the refusal of a key. The index gives a priority above 0 a claim, if nothing else stands in its way.

@@ -38,6 +38,8 @@ type Machine struct {
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
 	replaced replaced
+
+	raceWatcher atomic.Pointer[func(Race)]
 }
 
 // News is a change that was not made through the standard's API, and those of

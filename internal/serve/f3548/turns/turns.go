@@ -1,4 +1,4 @@
-// Package turns keeps writers that make their own keys from starving each other.
+// Package turns keeps standard clients from starving each other.
 //
 // Sixteen clients query one hub, and each writes with the tokens that it saw. The first commit
 // makes the other fifteen keys stale. They all try again, and the client nearest the log's leader
@@ -12,7 +12,7 @@
 // called one turn early, and its query, once proved fresh, waits for its turn to begin (AwaitView).
 //
 // Nodes exchange nothing for this. Refusals are in the log, so each node works out the same line,
-// and times the turns on its own clock. A line only delays requests, and the index still checks
+// and times the turns on its own clock. A line only delays requests, and the registry still checks
 // every key. So a node that has just started, or that ignores the line, costs others one more try.
 // journal/turns-at-a-hub.md has the options and the figures.
 package turns
@@ -27,6 +27,7 @@ import (
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
 const (
@@ -89,10 +90,10 @@ func (e event) fire() {
 
 func (p *place) hasTurn() bool { return p.lapse != nil }
 
-// New returns the line at one of a provider's nodes, which follows that node's index.
-func New(provider string, x *index.Index) *Line {
-	l := &Line{provider: provider, roundTrip: func() time.Duration { return x.Charter().RoundTrip() }}
-	x.WatchRaces(l.note)
+// New returns the line at one of a provider's nodes, which follows that node's registry.
+func New(provider string, m *registry.Machine) *Line {
+	l := &Line{provider: provider, roundTrip: func() time.Duration { return m.Index().Charter().RoundTrip() }}
+	m.WatchRaces(l.note)
 	return l
 }
 
@@ -177,7 +178,7 @@ func await(ctx context.Context, limit time.Duration, events ...event) {
 }
 
 // note follows the log.
-func (l *Line) note(r index.Race) {
+func (l *Line) note(r registry.Race) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := write{r.Provider, r.ID}
@@ -200,7 +201,7 @@ func (l *Line) find(w write) *place {
 }
 
 // join gives a loser a place, if it is due one.
-func (l *Line) join(r index.Race, lostBefore bool) {
+func (l *Line) join(r registry.Race, lostBefore bool) {
 	p := &place{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
 	held := 0
 	for _, other := range l.places {
@@ -267,7 +268,7 @@ func (l *Line) advance() {
 			p.lapse = time.AfterFunc(l.turn(), func() { l.lapsed(p) })
 			p.called.fire()
 			p.begun.fire()
-		case p.manager != "": // A raw reservation's client takes its tokens from the refusal.
+		default: // It is next.
 			p.called.fire()
 			p.queried = true
 		}

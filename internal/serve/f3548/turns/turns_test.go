@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
 const roundTrip, turn = 30 * time.Millisecond, turnSlack + turnRoundTrips*30*time.Millisecond
@@ -43,7 +44,7 @@ func (h *hub) circle(lng, radiusM float64) *geo.Plan {
 	return plan
 }
 
-func (h *hub) log(r index.Race) {
+func (h *hub) log(r registry.Race) {
 	for _, l := range h.lines {
 		l.note(r)
 	}
@@ -54,7 +55,7 @@ func (h *hub) loseTwice(manager string, id int, plan *geo.Plan) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for range 2 {
-		h.log(index.Race{Provider: "4", Manager: manager, ID: index.ID{0, byte(id), byte(id >> 8)}, Plan: plan, Lost: true})
+		h.log(registry.Race{Provider: "4", Manager: manager, ID: index.ID{0, byte(id), byte(id >> 8)}, Plan: plan, Lost: true})
 	}
 }
 
@@ -74,7 +75,7 @@ func (h *hub) commit(provider int, id index.ID) (tries int) {
 		if lost = seen != h.commits; !lost {
 			h.commits++
 		}
-		h.log(index.Race{Provider: l.provider, Manager: "uss", ID: id, Plan: h.pad, Lost: lost})
+		h.log(registry.Race{Provider: l.provider, Manager: "uss", ID: id, Plan: h.pad, Lost: lost})
 		h.mu.Unlock()
 		l.AwaitTurn(h.Context(), id)
 	}
@@ -102,10 +103,14 @@ func TestSixteenWritersShareAHubAtTheRateOfTheLog(t *testing.T) {
 					})
 				}
 				writers.Wait()
-				h.Log(commits, mostTries)
+				require.Greater(h, h.commits, 1300, "a write takes 45 ms, so there is time for 1,333")
+				colleagues := map[int]int{}
+				for i := range commits {
+					colleagues[providerOf(i)]++
+				}
 				for i := range commits {
 					require.LessOrEqual(h, mostTries[i], 5)
-					require.Greater(h, commits[i], 75, "a write takes 45 ms, so each could make 83")
+					require.InEpsilon(h, h.commits/len(colleagues)/colleagues[providerOf(i)], commits[i], 0.1, "managers have equal shares")
 				}
 			})
 		})
@@ -114,7 +119,7 @@ func TestSixteenWritersShareAHubAtTheRateOfTheLog(t *testing.T) {
 
 func TestOnlyARepeatedLoserNearbyDelaysAWrite(t *testing.T) {
 	atHub(t, func(h *hub) {
-		h.log(index.Race{Provider: "4", ID: index.ID{1}, Plan: h.pad, Lost: true})
+		h.log(registry.Race{Provider: "4", ID: index.ID{1}, Plan: h.pad, Lost: true})
 		require.Zero(h, h.delayOf(h.pad), "a first loss")
 		h.loseTwice("uss", 1, h.circle(0, widestM))
 		require.Zero(h, h.delayOf(h.pad), "a wide plan")
@@ -151,7 +156,7 @@ func TestAManagerWithManyPlacesHasOneInEachRound(t *testing.T) {
 			h.loseTwice("greedy", i, h.pad)
 		}
 		l, id := h.lines[0], index.ID{1}
-		h.log(index.Race{Provider: "0", ID: id, Plan: h.pad, Lost: true})
+		h.log(registry.Race{Provider: "0", Manager: "uss", ID: id, Plan: h.pad, Lost: true})
 		require.Len(h, l.places, mostPlaces+1)
 
 		began := time.Now()
@@ -160,6 +165,6 @@ func TestAManagerWithManyPlacesHasOneInEachRound(t *testing.T) {
 		require.True(h, l.AwaitTurn(ctx, id))
 		require.Equal(h, turn/2, time.Since(began), "a request keeps time for its answer")
 		require.True(h, l.AwaitTurn(h.Context(), id))
-		require.Equal(h, 2*turn, time.Since(began))
+		require.Equal(h, turn, time.Since(began), "it is next after the second")
 	})
 }
