@@ -38,29 +38,30 @@ type account struct {
 	pardon time.Duration
 }
 
-func accountsOf(p *place) [2]account {
+func accountsOf(p *contender) [2]account {
 	return [2]account{{p.provider, p.manager, managerPardon}, {p.provider, "", managerPardon / 2}}
 }
 
-// waste counts turns that lapsed.
+// waste counts the time of turns that brought no commit.
 type waste struct {
 	// clearAt is when all of an account's will have been forgiven.
 	clearAt map[account]time.Time
 }
 
-func (w *waste) charge(p *place) {
+// charge counts a share of one whole turn.
+func (w *waste) charge(p *contender, share float64) {
 	if w.clearAt == nil {
 		w.clearAt = map[account]time.Time{}
 	}
 	now := time.Now()
 	maps.DeleteFunc(w.clearAt, func(_ account, at time.Time) bool { return at.Before(now) })
 	for _, a := range accountsOf(p) {
-		w.clearAt[a] = now.Add(max(0, w.clearAt[a].Sub(now)) + a.pardon)
+		w.clearAt[a] = now.Add(max(0, w.clearAt[a].Sub(now)) + time.Duration(share*float64(a.pardon)))
 	}
 }
 
-// bars reports whether the place's manager or provider cannot afford to waste another turn.
-func (w *waste) bars(p *place) bool {
+// bars reports whether the contender's manager or provider cannot afford to waste another turn.
+func (w *waste) bars(p *contender) bool {
 	for _, a := range accountsOf(p) {
 		if at, owes := w.clearAt[a]; owes && time.Until(at)+a.pardon > managerWaste*managerPardon {
 			return true

@@ -4,7 +4,7 @@
 // makes the other fifteen keys stale. They all try again, and the client nearest the log's leader
 // wins again. The furthest never does.
 //
-// So a write that loses twice takes a place in a line. Its node keeps the refusal back until those
+// So a write that loses twice joins a line. Its node keeps the refusal back until those
 // ahead have had their turns (AwaitTurn). During its own turn, every node keeps back other writes to
 // that sky (GiveWay), so the tokens that its client now reads are still current when it writes.
 //
@@ -34,24 +34,24 @@ const (
 	// A turn lasts at most turnSlack and turnRoundTrips of the charter's. A query and a write take two
 	// and a half, so there is room to ask other managers for their tokens, or to try twice more.
 	turnSlack, turnRoundTrips = 250 * time.Millisecond, 8
-	// longestWait bounds each wait of a request. A writer that is answered early keeps its place.
+	// longestWait bounds each wait of a request. A writer that is answered early keeps its position.
 	longestWait = 2 * time.Second
-	// mostPlaces is how many one provider may have.
-	mostPlaces = 64
+	// mostContenders is how many one provider may have.
+	mostContenders = 64
 )
 
 // Line is one node's view of who waits for which sky.
 type Line struct {
 	provider  string
 	roundTrip func() time.Duration
-	// length is len(places), for writes to read with no lock.
+	// length is len(contenders), for writes to read with no lock.
 	length atomic.Int32
 
 	mu sync.Mutex
-	// places is sorted by round, and then by arrival.
-	places []*place
-	losers losers
-	waste  waste
+	// contenders is sorted by round, and then by arrival.
+	contenders []*contender
+	losers     losers
+	waste      waste
 }
 
 // write names all the tries of one write.
@@ -60,16 +60,17 @@ type write struct {
 	id       index.ID
 }
 
-// place is a write in the line. It waits, then has its turn, and then leaves; or it leaves early.
-type place struct {
+// contender is a write in the line. It waits, then has its turn, and then leaves; or it leaves early.
+type contender struct {
 	write
 	manager string
 	sky     sky
-	// rivals are the places whose sky meets this one's. No two rivals have a turn at once.
-	rivals []*place
-	// round shares turns among managers: each has one place in a round, however many it asks for.
+	// rivals are the contenders whose sky meets this one's. No two rivals have a turn at once.
+	rivals []*contender
+	// round shares turns among managers: each has one turn in a round, however many it asks for.
 	round int
-	// lapse is set once the turn has begun.
+	// These two are set once the turn has begun.
+	since time.Time
 	lapse *time.Timer
 	// queried says that its client was called early, and so should have sent its query before the turn.
 	queried bool
@@ -88,7 +89,7 @@ func (e event) fire() {
 	}
 }
 
-func (p *place) hasTurn() bool { return p.lapse != nil }
+func (p *contender) hasTurn() bool { return p.lapse != nil }
 
 // New returns the line at one of a provider's nodes, which follows that node's registry.
 func New(provider string, m *registry.Machine) *Line {
@@ -106,7 +107,7 @@ func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
 	wanted := skyOf(plan)
 	var turns []event
 	l.mu.Lock()
-	for _, p := range l.places {
+	for _, p := range l.contenders {
 		if p.hasTurn() && p.write != (write{l.provider, id}) && p.sky.meets(&wanted) {
 			turns = append(turns, p.left)
 		}
@@ -141,10 +142,10 @@ func (l *Line) AwaitView(ctx context.Context, provider, manager string, area *ge
 }
 
 // nextOf returns nil if the query may be for a turn that has begun.
-func (l *Line) nextOf(provider, manager string, area sky) (next *place) {
+func (l *Line) nextOf(provider, manager string, area sky) (next *contender) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, p := range l.places {
+	for _, p := range l.contenders {
 		switch {
 		case p.provider != provider || p.manager != manager || !p.sky.meets(&area):
 		case p.hasTurn() && !p.queried:
@@ -183,36 +184,39 @@ func (l *Line) note(r registry.Race) {
 	defer l.mu.Unlock()
 	w := write{r.Provider, r.ID}
 	switch p := l.find(w); {
+	case p == nil && r.Lost:
+		l.join(r, l.losers.add(w))
+	case p == nil:
+		l.losers.forget(w)
+	case p.manager != r.Manager: // A colleague cannot end its position.
 	case !r.Lost:
 		l.losers.forget(w)
-		l.remove(func(other *place) bool { return other == p })
-	case p == nil:
-		l.join(r, l.losers.add(w))
-	case p.hasTurn(): // One that loses again keeps its place, or what is left of its turn.
+		l.end(p, r.Won)
+	case p.hasTurn(): // One that loses again keeps its position, or what is left of its turn.
 		p.queried = false
 	}
 }
 
-func (l *Line) find(w write) *place {
-	if i := slices.IndexFunc(l.places, func(p *place) bool { return p.write == w }); i >= 0 {
-		return l.places[i]
+func (l *Line) find(w write) *contender {
+	if i := slices.IndexFunc(l.contenders, func(p *contender) bool { return p.write == w }); i >= 0 {
+		return l.contenders[i]
 	}
 	return nil
 }
 
-// join gives a loser a place, if it is due one.
+// join puts a loser in the line, if it is due a turn.
 func (l *Line) join(r registry.Race, lostBefore bool) {
-	p := &place{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
+	p := &contender{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
 	held := 0
-	for _, other := range l.places {
+	for _, other := range l.contenders {
 		if other.provider == p.provider {
 			held++
 		}
 	}
-	if held >= mostPlaces || !p.sky.isLocal() || l.waste.bars(p) {
+	if held >= mostContenders || !p.sky.isLocal() || l.waste.bars(p) {
 		return
 	}
-	for _, other := range l.places {
+	for _, other := range l.contenders {
 		if other.sky.meets(&p.sky) {
 			p.rivals = append(p.rivals, other)
 		}
@@ -229,19 +233,22 @@ func (l *Line) join(r registry.Race, lostBefore bool) {
 		}
 	}
 	p.called, p.begun, p.left = make(event), make(event), make(event)
-	at, _ := slices.BinarySearchFunc(l.places, p.round+1, func(other *place, round int) int { return other.round - round })
-	l.places = slices.Insert(l.places, at, p)
+	at, _ := slices.BinarySearchFunc(l.contenders, p.round+1, func(other *contender, round int) int { return other.round - round })
+	l.contenders = slices.Insert(l.contenders, at, p)
 	l.advance()
 }
 
-func (l *Line) remove(leaves func(*place) bool) {
-	before := len(l.places)
-	l.places = slices.DeleteFunc(l.places, func(p *place) bool {
-		if !leaves(p) {
+// end takes a contender out of the line. A turn with no commit is wasted, and whoever has wasted too much leaves it altogether.
+func (l *Line) end(ended *contender, committed bool) {
+	if ended.hasTurn() && !committed {
+		l.waste.charge(ended, min(1, float64(time.Since(ended.since))/float64(l.turn())))
+	}
+	l.contenders = slices.DeleteFunc(l.contenders, func(p *contender) bool {
+		if p != ended && !l.waste.bars(p) {
 			return false
 		}
 		for _, rival := range p.rivals {
-			rival.rivals = slices.DeleteFunc(rival.rivals, func(other *place) bool { return other == p })
+			rival.rivals = slices.DeleteFunc(rival.rivals, func(other *contender) bool { return other == p })
 		}
 		if p.hasTurn() {
 			p.lapse.Stop()
@@ -251,21 +258,19 @@ func (l *Line) remove(leaves func(*place) bool) {
 		p.left.fire()
 		return true
 	})
-	if len(l.places) < before {
-		l.advance()
-	}
+	l.advance()
 }
 
-// advance follows each change of the places. It begins the turn of each that no rival is ahead of, and calls the next.
+// advance follows each change of the contenders. It begins the turn of each that no rival is ahead of, and calls the next.
 func (l *Line) advance() {
-	l.length.Store(int32(len(l.places)))
-	ahead := make(map[*place]bool, len(l.places))
-	for _, p := range l.places {
+	l.length.Store(int32(len(l.contenders)))
+	ahead := make(map[*contender]bool, len(l.contenders))
+	for _, p := range l.contenders {
 		switch {
 		case p.hasTurn():
-		case slices.ContainsFunc(p.rivals, func(rival *place) bool { return ahead[rival] && !rival.hasTurn() }):
-		case !slices.ContainsFunc(p.rivals, (*place).hasTurn):
-			p.lapse = time.AfterFunc(l.turn(), func() { l.lapsed(p) })
+		case slices.ContainsFunc(p.rivals, func(rival *contender) bool { return ahead[rival] && !rival.hasTurn() }):
+		case !slices.ContainsFunc(p.rivals, (*contender).hasTurn):
+			p.since, p.lapse = time.Now(), time.AfterFunc(l.turn(), func() { l.lapsed(p) })
 			p.called.fire()
 			p.begun.fire()
 		default: // It is next.
@@ -276,12 +281,10 @@ func (l *Line) advance() {
 	}
 }
 
-// lapsed ends a turn that was not used, and the places of any who have now wasted too many.
-func (l *Line) lapsed(p *place) {
+func (l *Line) lapsed(p *contender) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.find(p.write) == p {
-		l.waste.charge(p)
-		l.remove(func(other *place) bool { return other == p || l.waste.bars(other) })
+		l.end(p, false)
 	}
 }

@@ -3,6 +3,7 @@ package turns
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,7 @@ type hub struct {
 }
 
 func atHub(t *testing.T, test func(*hub)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The race detector can crash if two threads run one bubble's timers.
 	synctest.Test(t, func(t *testing.T) {
 		h := &hub{T: t}
 		h.pad = h.circle(0, 100)
@@ -75,7 +77,7 @@ func (h *hub) commit(provider int, id index.ID) (tries int) {
 		if lost = seen != h.commits; !lost {
 			h.commits++
 		}
-		h.log(registry.Race{Provider: l.provider, Manager: "uss", ID: id, Plan: h.pad, Lost: lost})
+		h.log(registry.Race{Provider: l.provider, Manager: "uss", ID: id, Plan: h.pad, Lost: lost, Won: !lost})
 		h.mu.Unlock()
 		l.AwaitTurn(h.Context(), id)
 	}
@@ -132,7 +134,7 @@ func TestOnlyARepeatedLoserNearbyDelaysAWrite(t *testing.T) {
 }
 
 func TestCollectedTurnsDelayOthersLittle(t *testing.T) {
-	for managers, mostTurns := range map[int]time.Duration{1: 3 + 20, 1000: 6 + 40} {
+	for managers, most := range map[int]time.Duration{1: (3 + 20) * turn, 1000: (6 + 40) * turn} {
 		atHub(t, func(h *hub) {
 			var delayed time.Duration
 			for i, began := 0, time.Now(); time.Since(began) < 10*time.Minute; time.Sleep(time.Second) {
@@ -145,19 +147,34 @@ func TestCollectedTurnsDelayOthersLittle(t *testing.T) {
 				}
 			}
 			require.Positive(h, delayed)
-			require.LessOrEqual(h, delayed, mostTurns*turn)
+			require.LessOrEqual(h, delayed, most)
 		})
 	}
 }
 
-func TestAManagerWithManyPlacesHasOneInEachRound(t *testing.T) {
+func TestATurnThatIsGivenUpAtItsLastMomentIsWastedToo(t *testing.T) {
 	atHub(t, func(h *hub) {
-		for i := range 2 * mostPlaces {
+		for range managerWaste {
+			h.loseTwice("uss", 1, h.pad)
+			require.True(h, h.lines[4].AwaitTurn(h.Context(), index.ID{0, 1}))
+			time.Sleep(turn - time.Millisecond)
+			h.log(registry.Race{Provider: "4", Manager: "uss", ID: index.ID{0, 1}, Plan: h.pad})
+		}
+		h.loseTwice("uss", 1, h.pad)
+		require.Zero(h, h.delayOf(h.pad))
+		h.loseTwice("colleague", 2, h.pad)
+		require.Equal(h, turn, h.delayOf(h.pad))
+	})
+}
+
+func TestAManagerWithManyWritesHasOneTurnInEachRound(t *testing.T) {
+	atHub(t, func(h *hub) {
+		for i := range 2 * mostContenders {
 			h.loseTwice("greedy", i, h.pad)
 		}
 		l, id := h.lines[0], index.ID{1}
 		h.log(registry.Race{Provider: "0", Manager: "uss", ID: id, Plan: h.pad, Lost: true})
-		require.Len(h, l.places, mostPlaces+1)
+		require.Len(h, l.contenders, mostContenders+1)
 
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(h.Context(), turn)
