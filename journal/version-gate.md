@@ -66,15 +66,18 @@ Each ran once on real processes, and none is kept as a test. None gave a wrong a
 
 | Trial | What happened |
 |---|---|
-| The book's hash, after an upgrade from 280435f with one sibling far behind, a kill, an empty disk, a repair, a power cut, a new node and a restore | Siblings always agreed |
+| The book's hash, after an upgrade from 280435f with one sibling far behind, a kill, an empty disk, a repair, a power cut, a new node, a restore and `--accept-loss` | Siblings always agreed |
 | A live copy of the leader forks the pool, and the side with the gate loses. A straggler is on either side, or there is none | The gate was offered again and passed. No book passed its own before that was certified |
 | 520 F3548 intents, 84 plans over 12,000 volumes, and a drone's reports, across a gate in a pool of three | All succeeded |
 | Pools of one and two roll forward, back and forward under judged load | No request failed |
+| One provider of five marks its messages with version 9 | Old nodes raised an alarm and served on, and the other four passed the gate |
+| One provider of five straggles, and a second dies with a mirror of a third | The pool waited for that mirror, as it does when two providers are down |
+| One of five straggles, and the others lose power | Seconds after the gate, they waited until it was upgraded. After 200 s, when its seat was due to be vacated, they recovered alone |
 | A straggler holds the seat in a pool of one | The pool stopped until it was upgraded |
 | A whole provider of three straggles, and upgrades one node | That node served after 3 s, and did not certify without the old seat's word |
 | One of its stragglers is then down, and the other reboots | The book waited until that one was upgraded, since a straggler cannot ask the pool for its holders |
 
-The guide had promised more than the last three give, and now says so.
+The guide had promised more than the last five give, and now says so.
 
 We expected a failed store's zero hash to outvote a healthy sibling. It cannot, since a zero is neither sent nor compared.
 

@@ -46,7 +46,7 @@ var (
 	ErrTooFast    = errors.New("this provider is writing as fast as the pool lets it; nothing has changed, so try again shortly")
 	ErrNoOrigin   = errors.New("a write is neither a request nor one of the node's duties, so its age is unknown")
 	ErrClosed     = errors.New("the client closed its side of the connection, as one does that has given up; " +
-		"nothing was proposed, so send the request again and keep the connection open, or send an Idempotency-Key")
+		"nothing was proposed, so send the request again and keep the connection open, or send an Idempotency-Key that begins with 'airpact:'")
 )
 
 // Log is the part of the index's replica that a Proposer uses.
