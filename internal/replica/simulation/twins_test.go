@@ -135,3 +135,17 @@ func TestTwins(t *testing.T) {
 		x.requireOneHistory(w.rand.IntN(2 * len(x.copies)))
 	})
 }
+
+// Providers of three nodes give notices, and a copy that could give none would fork nothing.
+func TestTwinsWithMirrorsForkThePool(t *testing.T) {
+	w := newPool(t, 1, fifteen)
+	w.run(2 * time.Second) // The notices of the first start end.
+	x := newTwins(w, w.leader().party, 2)
+	x.deal(func(party string) int {
+		return slices.IndexFunc(x.honest, func(n *node) bool { return n.party == party }) * 2 / len(x.honest)
+	}, true)
+	w.startAll()
+	w.requireProgress(10*time.Second, x.honest)
+	x.requireOneHistory(0)
+	require.True(t, slices.ContainsFunc(w.judge.alarms, func(a raised) bool { return a.Kind == core.AlarmUndone }))
+}

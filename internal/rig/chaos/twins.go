@@ -67,11 +67,21 @@ func (c *cluster) runTwins(ctx context.Context) {
 		c.twin = nil
 		c.applyRules()
 	})
+	apart := time.Now().Add(time.Second) // Answers from before have arrived by then.
 	pause(ctx, 3*time.Second)
 	if split { // One of these two changes will be undone.
+		others := without(c.providers, slices.Concat(rivals, []string{c.liar})...)
 		c.changeCharterAt(ctx, rivals[0])
-		c.changeCharterAt(ctx, without(c.providers, slices.Concat(rivals, []string{c.liar})...)[0])
+		c.changeCharterAt(ctx, others[0])
+		c.journal.say("  the copy's side has cleared flights: %t; the original's: %t", c.clearedSince(apart, audience), c.clearedSince(apart, c.nodesOf(others)))
 	}
+}
+
+func (c *cluster) clearedSince(from time.Time, nodes []*pool.Node) (cleared bool) {
+	c.journal.locked(func() {
+		cleared = slices.ContainsFunc(nodes, func(n *pool.Node) bool { return c.journal.clearedAt[n.Name].After(from) })
+	})
+	return cleared
 }
 
 // condition gives a link's condition while the twin runs. The other faults treat it as they do its original.
