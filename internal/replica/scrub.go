@@ -28,7 +28,8 @@ const (
 // record that, so that a peer which is repairing its log may rely on this copy.
 func (u *run) noteCaughtUp() {
 	for u.pause(watchEvery) {
-		if now() >= time.Duration(u.availableUntil.Load()) {
+		var caughtUp bool
+		if u.with(func(c *core.Core) { caughtUp = c.CaughtUp() }); !caughtUp || u.hung.Load() {
 			continue
 		}
 		err := u.host.CaughtUp()

@@ -13,6 +13,12 @@ import (
 // Ready reports whether this node can serve and has a leader to write through.
 func (c *Core) Ready() bool { return c.reads.available() && c.election.leaderAlive() }
 
+// CaughtUp reports whether this node has all that its disk may once have lacked. A rival's seat
+// that counts has, even if the pool has yet to serve a read: commits already rest on its disk.
+func (c *Core) CaughtUp() bool {
+	return c.reads.available() || !c.Notary.Trusted && c.counts() && !c.returning()
+}
+
 // Status describes this node.
 func (c *Core) Status() Status {
 	k := c.catchUp.checkpoint
@@ -84,8 +90,9 @@ func (c *Core) returning() bool {
 
 func (c *Core) waiting() string {
 	var silent []string
+	floorStands := c.seating.floorStands()
 	for _, name := range c.seating.recovery.asking {
-		if c.seating.answered(name) == nil {
+		if c.seating.answered(name) == nil && !floorStands {
 			silent = append(silent, c.nameAwaited(name))
 		}
 	}

@@ -111,6 +111,14 @@ func (p *peer) answersFor() ledger.Point {
 	return p.held
 }
 
+// floorStands reports whether a seat that votes has looked again, and found its floor still held. No other answer can lower it.
+func (st *seating) floorStands() bool {
+	return st.member != 0 && slices.ContainsFunc(st.recovery.asking, func(name string) bool {
+		p := st.answered(name)
+		return p != nil && st.alive(p) && !p.answersFor().Before(st.recovery.floor)
+	})
+}
+
 // reached returns the latest target term for which a peer has done its part.
 func (p *peer) reached() uint64 { return min(p.status.Term, p.status.SyncedTenure) }
 

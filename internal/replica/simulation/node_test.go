@@ -211,7 +211,7 @@ func (n *node) do(event func(*core.Core)) {
 	}
 	w.judge.checkBarriers(n)
 	n.served = n.served || p.core.Ready()
-	if !n.bad && !p.caughtUp && p.core.Ready() { // A disk that may fail has upkeep for this.
+	if !n.bad && !p.caughtUp && p.core.CaughtUp() { // A disk that may fail has upkeep for this.
 		p.caughtUp = true
 		require.NoError(w.t, p.host.CaughtUp())
 	}
