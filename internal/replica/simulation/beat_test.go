@@ -73,3 +73,19 @@ func TestAnIdlePoolWhoseNodesBeatTogetherSharesItsRounds(t *testing.T) {
 	w.run(time.Second)
 	require.InDelta(t, 20, len(beats), 1)
 }
+
+// TestSchedules has every node beat at its own moments, as nodes do whose clocks differ.
+func TestSchedulesWhileNodesBeatTogether(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runSchedule(t, seed, effort.Replaying(), func(x *nemesis) {
+			x.beatStep = 50 * time.Millisecond
+			for _, n := range x.all {
+				if n.up() {
+					n.core.BeatStep = x.beatStep
+				}
+			}
+		})
+	})
+}
