@@ -12,7 +12,7 @@ func TestAPoolThatWaitsForANoticeResumesByItself(t *testing.T) {
 		for _, harm := range []string{"crash", "power cut", "wipe"} {
 			t.Run(name+" after a "+harm, func(t *testing.T) {
 				t.Parallel()
-				eachSeed(t, 100, func(t *testing.T, seed uint64) {
+				eachSeed(t, 750, func(t *testing.T, seed uint64) {
 					w := newPatientPool(t, seed, fifteen)
 					for _, n := range w.pick("c2 d e") {
 						n.crash(harm != "crash")
