@@ -27,3 +27,7 @@ The real peak grows faster than its scale. Subscriptions and writes both multipl
 | Streams | Queries | Preparing entries | Applying them | The core | The collector | Filing |
 |---|---|---|---|---|---|---|
 | 15.6% | 10.3% | 9.1% | 8.6% | 8.9% | 6.6% | 4.1% |
+
+## After the speed work and the witnesses
+
+The same machines were asked two more questions. Does scale 10 run now, and with what tail? And do real power cuts, which drop every write that was not synced, lose a flight or its details when a machine stays down afterwards?
