@@ -27,7 +27,7 @@ func (m *Mesh) accept() {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
 	size := min(maxHandshakes, files.Cur/8+1)
-	ring := make([]context.CancelFunc, size)
+	ring := make([]func(), size)
 	for order := uint64(0); m.ctx.Err() == nil; order++ {
 		socket, err := m.config.Listener.Accept()
 		if err != nil {
@@ -42,10 +42,15 @@ func (m *Mesh) accept() {
 		if oldest := ring[order%size]; oldest != nil {
 			oldest()
 		}
-		ring[order%size] = cancel
+		greeted := make(chan struct{})
+		ring[order%size] = func() {
+			cancel()
+			<-greeted // Otherwise a busy node would accept sockets faster than it closed them.
+		}
 		m.tasks.Go(func() {
 			l, c, purpose := m.greet(ctx, socket)
 			cancel()
+			close(greeted)
 			switch {
 			case l == nil:
 			case purpose == purposeMessages, purpose == purposeSpread:
