@@ -48,6 +48,7 @@ func TestAnImportWhoseCallerIsShutOutWhileItsZonesAreStagedChangesNothing(t *tes
 				}()
 
 				<-staging
+				synctest.Wait() // Until the log holds the command, Release would miss it.
 				switch name {
 				case "revoked":
 					err = sibling.Revoke(ctx, admin, issued.ID)
