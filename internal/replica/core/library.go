@@ -212,7 +212,7 @@ func (c *Core) asFormer(to *peer, m *raftpb.Message) *raftpb.Message {
 		return nil
 	}
 	former := c.seating.formerID(to)
-	if former == 0 {
+	if former == 0 || former == c.member { // A copy under the same id would be copied without end.
 		return nil
 	}
 	again := proto.CloneOf(m)
