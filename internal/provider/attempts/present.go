@@ -52,6 +52,8 @@ type pace struct {
 	// found is the Index.Earliest that the node found in the log when it started, which may be from before an outage.
 	// It is geo.Forever until the node has caught up, and zero in a new pool or once a majority has heard a later one.
 	found atomic.Int64
+	// seemedStarted is set once Starting has been false, after which the node may have said that it is ready.
+	seemedStarted atomic.Bool
 	// waited counts the samples since then in which the log had moved. It belongs to samplePresent.
 	waited int
 }
@@ -65,6 +67,7 @@ var stopwatchStart = time.Now()
 func (p *Proposer) FollowPresent(ctx context.Context) (task func()) {
 	p.pace.origin.Store(p.Now().UnixMicro() - stopwatch())
 	p.pace.found.Store(geo.Forever)
+	p.pace.seemedStarted.Store(false)
 	p.followStart(false)
 	return func() { p.samplePresent(ctx) }
 }
@@ -115,10 +118,11 @@ func (p *Proposer) followStart(moved bool) {
 // AwaitPresent returns once the index knows that it is as late as it was at the call.
 // That is at once, unless the node has just started or the log has just stalled. It fails if the pool has no majority.
 //
-// A start takes half a second or more, in which a sibling could have answered. So a node that has one fails at once.
+// A start takes half a second or more, in which a sibling could have answered. So a node that has one fails at once,
+// unless it may already have said that it is ready.
 func (p *Proposer) AwaitPresent(ctx context.Context) error {
 	for called := stopwatch(); p.Starting() || p.staleAt(called); Pause(ctx, presentPause) {
-		betterElsewhere := p.Starting() && p.HasSibling != nil && p.HasSibling()
+		betterElsewhere := !p.pace.seemedStarted.Load() && p.HasSibling != nil && p.HasSibling()
 		if betterElsewhere || p.Ready() != nil || ctx.Err() != nil {
 			return replica.ErrNoMajority
 		}
@@ -138,7 +142,11 @@ func (p *Proposer) staleAt(elapsed int64) bool {
 func (p *Proposer) Starting() bool {
 	found := p.pace.found.Load()
 	undecided := p.Index.Latest() > p.Index.Present()+index.ClockLead // Readings from before an outage may be holding it back.
-	return found != 0 && (p.Index.Heard() <= found || undecided)
+	starting := found != 0 && (p.Index.Heard() <= found || undecided)
+	if !starting && !p.pace.seemedStarted.Load() {
+		p.pace.seemedStarted.Store(true)
+	}
+	return starting
 }
 
 // Time is the best guess at the true time: the node's clock while that agrees with the present,
