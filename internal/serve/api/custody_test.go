@@ -53,10 +53,12 @@ func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testi
 	stream, err := desk.WatchCustody(ctx)
 	require.NoError(t, err)
 	defer stream.Close()
-	require.NoError(t, n.owner.RevokeCredential(ctx, issued.ID))
 	for event, err := stream.Next(); err == nil; event, err = stream.Next() {
-		if event.Custody != nil {
-			streamed = append(streamed, event.Custody.ID)
+		if event.Custody == nil {
+			continue
+		}
+		if streamed = append(streamed, event.Custody.ID); len(streamed) == len(want) {
+			require.NoError(t, n.owner.RevokeCredential(ctx, issued.ID)) // Only this ends the loop.
 		}
 	}
 	require.ElementsMatch(t, want, streamed)
