@@ -28,3 +28,17 @@ On 32 cores, from an empty build cache, a clean clone passed in 20 min 55 s. The
 - Two fault runs lost history in the same second, on a machine that other work was loading, half a minute after the builds had ended. We blamed the cache's write-back, and the builds are now synced before any pool starts. That guess was at best incomplete, since one of them failed again. The fault was in [how history finds a stall](three-times.md#history).
 - A test that panicked left two browsers running. Each job's process group is now ended with it.
 - Deleting old files from a build cache that was in use made builds fail with a missing file. CI empties the cache only before it starts, and only if it is large.
+
+## Four tests that failed by luck, and one that did not
+
+Running every job on a machine that was already full found these sooner than quiet runs had.
+
+| Test | Cause | Change |
+|---|---|---|
+| The mesh's copies | At 2% loss the spares stalled too, so copies rested for longer each time. It failed one run of four | The test holds up the main connection itself. 400 runs of 400 passed, with the race detector on three cores |
+| An import whose caller is revoked | The test released a command before the log held it, in 31 runs of 486 | It waits for that. None of 503 failed |
+| A long custody stream | The revocation could end the stream before it was whole, as it should | The test revokes once it has read all |
+| Idle connections and the logs' files | Inferred from one failure: a busy node accepted peers' sockets faster than it closed those that it had evicted | The node waits for the close |
+| Twins while seats move | A real crash. A seat that a peer had called by its present id copied its answer without end | It makes no copy under the same id |
+
+The long simulation no longer ended within 28 minutes on that full machine, so a job now has an hour. The witnesses' long models take over ten minutes, and no job runs them.

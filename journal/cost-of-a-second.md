@@ -82,6 +82,6 @@ At 7 ms a tick falls on every append, so the leader sends least. It also leaves 
 
 With drones and many operators, the longest wait at the other providers was 232 when the leader's provider was killed, and 338 and 361 when two froze in turn.
 
-**A rolling restart misses its 200 by far.** Six nodes restarted in 26 s, and the longest wait was at least 3,800. The generator was 11 late at p99, so the machine was short too. In a run at a fifth of the load, on a very busy machine, the slowest writes all spent about 1,500 at a node that had just started, and not in either log. By the code, that is `AwaitPresent`: such a node says that it is not ready, but takes a write and holds it until a majority has heard a new reading. It now answers 503 at once, unless it leads its book. At a tenth of the load, with 15 restarts in 45 s, that cut the seconds that had a wait over 200 from 16 to 1, in one run of each on a shared machine. Keeping the port shut until the node is ready would have done the same, but would also hide the status of a node that never gets ready.
+**A rolling restart misses its 200 by far.** Six nodes restarted in 26 s, and the longest wait was at least 3,800. The generator was 11 late at p99, so the machine was short too. In a run at a fifth of the load, on a very busy machine, the slowest writes all spent about 1,500 at a node that had just started, and not in either log. By the code, that is `AwaitPresent`: such a node says that it is not ready, but takes a write and holds it until a majority has heard a new reading. It now answers 503 at once, unless it leads its book. At a tenth of the load, with 15 restarts in 45 s, that cut the seconds that had a wait over 200 from 16 to 1, in one run of each on a shared machine. The first draft also refused 3 of 60 new pools' first writes, probably because a node can seem to be starting again just after it has said that it is ready. Such a node now waits, and none of 60 was refused. Keeping the port shut until the node is ready would have done the same, but would also hide the status of a node that never gets ready.
 
 **With 0.5% loss and 4 ms of jitter,** the worst class had a p99 of 97 and queries 72, against 70 and 55. The nodes used 17.4 cores where they use 13.8 without loss, and the generator was 4.4 late. That run already judged [copies](real-packets.md) by their own delay. Before, a copy that came on time could count as late after two losses in a row, and so switch copies off. That change's own gain was not measured.

@@ -30,4 +30,26 @@ The real peak grows faster than its scale. Subscriptions and writes both multipl
 
 ## After the speed work and the witnesses
 
-The same machines were asked two more questions. Does scale 10 run now, and with what tail? And do real power cuts, which drop every write that was not synced, lose a flight or its details when a machine stays down afterwards?
+A second set of such machines was asked two more questions. Does scale 10 run now, and with what tail? And do real power cuts, which drop every write that was not synced, lose a flight or its details when a machine stays down afterwards?
+
+**Power cuts lost nothing** (3d48b2b). Forty plain clients filed flights with details at all providers for 72 s. Machines started again 3 s after each cut. All 25,189 flights that had been cleared were then read back, with their tokens and details.
+
+| The cut | No flight was cleared for |
+|---|---|
+| Everywhere, and one provider's first node stays down | 6.8 to 6.9 s |
+| At one provider, whose first node stays down | 5.6 s there, and under 0.8 s elsewhere |
+| Everywhere, and another's first node stays down for good | 6.7 to 6.8 s |
+
+A first node starts as the seat, but we did not check that it still was. A first try proved nothing: the nodes' folders had been copied and not synced, so the cut emptied their keys.
+
+**Scale 10 was not carried.** These machines were slower than the first set, as the same old build shows. Every run was void, and no answer was wrong.
+
+| Build, load | Ordinary median; p99 | Query p99 | Nodes' cores | Worst generator's lateness, p99 |
+|---|---|---|---|---|
+| 7332657, scale 1 | 103; 208 | 108 | 22.3 | 3.3 |
+| 3d48b2b, scale 1, before and after that | 69; 103, and 76; 132 | 80, 107 | 17.9, 18.9 | 4.5, 14.7 |
+| 3d48b2b, scale 10, `--bare` | 2,011; 5,441 requests failed | 1,510 | 65.6 | 706 |
+
+At scale 10 the first nodes' machines were only 10 to 19% idle, and other tenants took up to 39% of one. A node held up to 2.5 GB. The generators were late too, so that run does not tell pool from generator. 280435f once carried this load with a p99 of 400 to 729. It was not run beside this one, so a regression under overload is not ruled out.
+
+Next time, run the last release on the same machines, replace machines that lose time to their hosts, and find why a generator on a nearly idle machine is 3 ms late.
