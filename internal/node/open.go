@@ -27,9 +27,11 @@ import (
 
 // identify reads the charters, and the key that they list for this node.
 func (n *node) identify() (err error) {
-	n.charters, err = ReadCharters(n.options.Dir)
+	if err = n.options.takeCharters(); err == nil {
+		n.charters, err = ReadCharters(n.options.Dir)
+	}
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Dir)
+		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Settings)
 	} else if err != nil {
 		return err
 	}
@@ -47,7 +49,7 @@ func (n *node) identify() (err error) {
 	if blamed := n.options.Blame; blamed != "" && n.charters.Present.Provider(blamed) == nil {
 		return fmt.Errorf("--blame: the charter lists no provider %q", blamed)
 	}
-	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
+	if n.key, err = listedKey(n.options.given(KeyFile), listed.Key, n.options.readOnly()); err != nil {
 		return err
 	}
 	return durable.MkdirAll(n.path(DataDir), 0o700)

@@ -92,13 +92,19 @@ func (p *Provider) order(ctx context.Context, class replica.Class, build func(ba
 
 // isTemporary reports whether a verdict says only "not this attempt".
 func isTemporary(v *index.Verdict) bool {
-	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
+	switch v.Outcome {
+	case index.Superseded, index.Deferred, index.Behind, index.TooFast:
+		return true
+	default:
+		return false
+	}
 }
 
 // isTemporaryOrMissed also counts a refusal for nothing but missed tokens. This node took a
 // flight's key from its own copy of the index, so it is for this node to take it again.
 func isTemporaryOrMissed(v *index.Verdict) bool {
-	return isTemporary(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
+	blocked := len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull
+	return isTemporary(v) || v.Outcome == index.Refused && !blocked
 }
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.

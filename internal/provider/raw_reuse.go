@@ -25,7 +25,8 @@ type newRaw struct {
 
 // Changed implements index.Observer.
 func (n *newRaw) Changed(c index.Change) {
-	if c.Old != nil || c.New == nil || c.New.Source != index.FromRaw || c.New.Owner != n.provider {
+	created := c.Old == nil && c.New != nil
+	if !created || c.New.Source != index.FromRaw || c.New.Owner != n.provider {
 		return
 	}
 	n.mu.Lock()

@@ -7,7 +7,6 @@ const (
 	SnapshotFile    = 2
 	Mark            = 1
 	BookSnapshot    = 1
-	Backup          = 1
 	Subscription    = 2
 	StandardRecords = 1
 	HistoryPage     = 1

@@ -48,9 +48,7 @@ func (c *cutter) Carry() (save func()) {
 			}
 		}
 		c.mu.RUnlock()
-		for _, h := range left {
-			out.Left = appendHolding(out.Left, h)
-		}
+		out.Left = appendHoldings(make([]byte, 0, bytesOf(left)), left)
 		c.warn(put(&out))
 	}
 }

@@ -269,7 +269,9 @@ func (el *election) watchLeader() {
 // stand starts a campaign. The library declines while seats are moving, and the timer then tries again.
 // A leader that resigns in order to stop tells every seat at once, so the first in line needs no pre-votes.
 func (el *election) stand() {
-	if el.now == el.lostAt && el.leader != nil && el.leader.status.GetLeaving() && !el.leader.status.Leading && el.term == el.proof.Term {
+	justLost := el.now == el.lostAt && el.leader != nil
+	resigned := justLost && el.leader.status.GetLeaving() && !el.leader.status.Leading
+	if resigned && el.term == el.proof.Term {
 		el.stoodAt = el.now
 		el.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	} else {
@@ -299,7 +301,8 @@ func (el *election) lostLeader() {
 func (el *election) rank() (ahead int) {
 	for _, p := range el.peers.contacts {
 		heard := el.now-p.heardAt < el.timing.timeout/2 // One that died with the leader still counts as alive.
-		stands := heard && p != el.leader && !p.status.GetLeaving() && !el.barred(p.party) && !el.slow(p)
+		stays := heard && p != el.leader && !p.status.GetLeaving()
+		stands := stays && !el.barred(p.party) && !el.slow(p)
 		if member := p.status.GetMember(); stands && member != 0 && member < el.member {
 			ahead++
 		}
@@ -310,8 +313,15 @@ func (el *election) rank() (ahead int) {
 func (el *election) canStand() bool {
 	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
 	const maxUncommittedChanges = 3
-	return el.counts() && !el.seating.leaving && !el.catchUp.fetching && el.now >= el.abstainUntil && !el.diskStalled() && !el.standsAside() &&
-		!el.barred(el.peers.party) && len(el.log.seatChangesAfter(el.commit)) <= maxUncommittedChanges && !el.seating.superseded()
+	switch {
+	case !el.counts() || el.seating.leaving:
+		return false
+	case el.catchUp.fetching || el.now < el.abstainUntil || el.diskStalled(): // It would not serve well just now.
+		return false
+	case el.standsAside() || el.barred(el.peers.party):
+		return false
+	}
+	return len(el.log.seatChangesAfter(el.commit)) <= maxUncommittedChanges && !el.seating.superseded()
 }
 
 func (el *election) beatElection() {
@@ -329,9 +339,13 @@ func (el *election) beatElection() {
 		el.library.probing = true
 		el.raft.Tick()
 		el.drainRaft()
-	case el.counts() && el.led() && el.proof.Term == el.term && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
+	case el.followsProvedLeader() && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
 		el.envelope(el.leader, 0).Endorsement = el.Notary.Sign(el.Notary.Vote(el.term, el.leader.name))
 	}
+}
+
+func (el *election) followsProvedLeader() bool {
+	return el.counts() && el.led() && el.proof.Term == el.term
 }
 
 func (el *election) hearsStrandedSeat() bool {
@@ -379,7 +393,8 @@ func (el *election) watchCommits() {
 	committed := el.commit >= el.awaited || el.holders.delays(el.awaited) || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
 		return p.commit.Index >= el.awaited && p.party != el.leader.party
 	})
-	if !committed && el.counts() && el.led() && !el.diskStalled() && !el.backlogged() {
+	awaitsLeader := !committed && el.counts() && el.led()
+	if awaitsLeader && !el.diskStalled() && !el.backlogged() {
 		if el.now-el.awaitedAt > max(1500*time.Millisecond, 4*el.patientTimeout()) {
 			el.distrustLeader()
 		}

@@ -145,7 +145,8 @@ func (c *Core) chooseContacts() {
 	ps.stale, ps.upstream = false, nil
 	seat := ps.byName[c.view.Seats.OfParty(ps.party).Node]
 	answers := seat != nil && c.now-seat.echoAt < c.timing.timeout // One that is only heard may not hear this node.
-	if answers && seat.party == ps.party && c.member == 0 && seat.status.GetServed() && !c.catchUp.bypassesSeat() {
+	mirrorsSeat := answers && seat.party == ps.party && c.member == 0
+	if mirrorsSeat && seat.status.GetServed() && !c.catchUp.bypassesSeat() {
 		ps.upstream = seat
 	}
 	ps.contacts = ps.contacts[:0]

@@ -32,7 +32,9 @@ func (st *seating) departed() (nodes []string) {
 	}
 	for _, seat := range seats.All() {
 		needed := func(set []ledger.Seat) bool { return len(set) < fewest && slices.Contains(set, seat) }
-		if seat.Node != "" && !st.listed(seat.Node) && !needed(seats.Current) && !needed(seats.Outgoing) && !slices.Contains(st.claimants(), seat.Node) {
+		left := seat.Node != "" && !st.listed(seat.Node)
+		mayGo := left && !needed(seats.Current) && !needed(seats.Outgoing)
+		if mayGo && !slices.Contains(st.claimants(), seat.Node) {
 			nodes = append(nodes, seat.Node)
 		}
 	}

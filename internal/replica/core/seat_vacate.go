@@ -50,7 +50,8 @@ func (st *seating) beatVacancy() {
 	if !st.counts() || v.listeningSince == 0 || st.now-st.reads.answeredAt > linkEvery {
 		v.listeningSince = st.now
 	}
-	if st.Notary.Trusted || st.now-v.listeningSince < st.vacateAfter() || !st.election.led() || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
+	mayJudge := !st.Notary.Trusted && st.now-v.listeningSince >= st.vacateAfter() && st.election.led()
+	if !mayJudge || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
 		return
 	}
 	if st.writer.held.Index < st.view.Seats.At || !st.reads.caughtUp() {

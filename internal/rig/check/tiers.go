@@ -147,6 +147,7 @@ func (j *judge) setAsideUncertified() {
 	for i, r := range j.Reports {
 		doubtful := *r
 		doubtful.Answered = r.Answered && !j.forked(span{r.Sent, r.Done})
+		doubtful.Gone = r.Gone && !j.forked(r.span())
 		j.Reports[i] = &doubtful
 	}
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/bucket"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
@@ -84,6 +85,7 @@ func (a *authority) start(nodes int) (*pool.Pool, string) {
 	p, err := pool.Open(home)
 	require.NoError(t, err)
 	adopt(t, p, binary(t))
+	shipTo(t, bucket.Address{Store: home}, p.Nodes...) // Its nodes then have every metric.
 	require.NoError(t, p.Start(patient(t)))
 	return p, dir
 }
@@ -136,10 +138,16 @@ func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
 	balancer := &http.Client{Transport: &http.Transport{TLSClientConfig: memberOf(t, dir).TLS(), DisableKeepAlives: true}}
 	check, err := http.NewRequestWithContext(patient(t), http.MethodOptions, n.URL+"/readyz", nil)
 	require.NoError(t, err)
-	answer, err := balancer.Do(check)
-	require.NoError(t, err)
-	require.NoError(t, answer.Body.Close())
-	require.Equal(t, http.StatusOK, answer.StatusCode)
+	eventually(t, "the check passes", func() error { // A node is not ready while a busy machine holds up its leader.
+		answer, err := balancer.Do(check)
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		if answer.StatusCode == http.StatusServiceUnavailable {
+			return errors.New("it is not ready")
+		}
+		require.Equal(t, http.StatusOK, answer.StatusCode)
+		return nil
+	})
 
 	// A folder that knows no authority: commands fail and change nothing, until they are given it.
 	m, err := pool.OpenMember(dir)

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,7 +31,7 @@ type judgedLoad struct {
 	running  sync.WaitGroup
 }
 
-func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
+func startJudgedLoad(t *testing.T, p *pool.Pool, leftOut ...string) *judgedLoad {
 	load := &judgedLoad{recorder: check.NewRecorder(), clients: map[string]*client.Client{}, rounds: map[string]*atomic.Int64{}}
 	names := map[string]string{}
 	for _, n := range p.Nodes {
@@ -38,13 +39,16 @@ func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
 	}
 	t.Cleanup(load.stop)
 	for _, provider := range p.Describe().Providers {
-		connections := new(http.Transport)
+		if slices.Contains(leftOut, provider.ID) {
+			continue
+		}
+		connections := &http.Transport{TLSClientConfig: provider.TLS()}
 		t.Cleanup(connections.CloseIdleConnections)
 		c, err := client.New(client.Config{
 			URLs: provider.URLs(), Token: provider.Credentials.Operator,
 			OnAttempt: func(_ context.Context, a client.Attempt) { load.retries.Add(int64(min(a.Number-1, 1))) },
 			Transport: load.recorder.Transport(connections, func(r *http.Request) check.Caller {
-				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names["http://"+r.URL.Host]}
+				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names[r.URL.Scheme+"://"+r.URL.Host]}
 			}),
 		})
 		require.NoError(t, err)

@@ -24,6 +24,7 @@ const (
 	watched
 	emergency
 	roundTrip
+	errand
 	report
 	departure
 	activation
@@ -33,7 +34,7 @@ const (
 )
 
 var classNames = [classes]string{
-	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery",
+	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery", "detour",
 	"report", "filing to fly now", "activation", "landing", "weather hold",
 }
 

@@ -116,7 +116,9 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoRecover}) > 0
 	case *Close:
 		e := x.Get(c.ID) // An end may also have been sent before its flight went off nominal.
-		refused = c.IfMatch == (Token{}) && e != nil && (x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent)
+		if c.IfMatch == (Token{}) && e != nil {
+			refused = x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent
+		}
 	}
 	if refused {
 		return UndoesRefusal

@@ -26,6 +26,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*formerSight](),
 	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*formerGiveBack](), reflect.TypeFor[*format3Sight](),
 	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](), reflect.TypeFor[*Sight](),
+	reflect.TypeFor[*Shift](),
+	reflect.TypeFor[*PutPad](),
 }
 
 // Encode returns a command in Format, which every version takes. It does not change c.
@@ -51,7 +53,7 @@ func Decode(data []byte, valid bool, bill *Bill) (Command, error) {
 	}
 	c := newCommand(int(data[1]))
 	k := reader(data[2:])
-	k.edition, k.valid, k.bill = written, valid, bill
+	k.edition, k.valid, k.bill, k.lodges = written, valid, bill, bill != nil
 	c.fields(k)
 	readCall(k, c)
 	if err := k.finish(); err != nil {
@@ -92,7 +94,7 @@ func (c *Commit) fields(k *codec) {
 		k.flag(&c.Trial)
 	}
 	k.key(&c.Key)
-	k.plan(&c.Plan)
+	k.lodgedPlan(&c.Plan, &c.lodging)
 	if !k.legacy {
 		number(k, &c.AnswerBy)
 		c.alternativeFields(k)
@@ -226,7 +228,9 @@ func document[T any](k *codec, v **T, maxBytes int) {
 }
 
 // plan has a length of fixed width, so that it can be written in place.
-func (k *codec) plan(v **geo.Plan) {
+func (k *codec) plan(v **geo.Plan) { k.planIn(v, nil) }
+
+func (k *codec) planIn(v **geo.Plan, in geo.Memory) {
 	var size [4]byte
 	k.array(size[:])
 	if k.reading {
@@ -234,7 +238,7 @@ func (k *codec) plan(v **geo.Plan) {
 		if data := k.take(int(binary.LittleEndian.Uint32(size[:]))); k.legacy {
 			*v, err = k.rare().Decode(data, false)
 		} else {
-			*v, err = k.rare().UnpackPlan(data, k.valid)
+			*v, err = k.rare().UnpackPlan(data, k.valid, in)
 		}
 		if err != nil {
 			k.fail(err)
@@ -254,7 +258,7 @@ func (k *codec) plan(v **geo.Plan) {
 func (e *Entry) fields(k *codec) {
 	k.format(&e.edition)
 	k.array(e.ID[:])
-	enum(k, &e.Kind, staged)
+	enum(k, &e.Kind, dormant)
 	enum(k, &e.Source, FromStandard)
 	enum(k, &e.State, Cancelled)
 	k.flag(&e.Undeclared)
@@ -296,13 +300,17 @@ func (e *Entry) fields(k *codec) {
 			k.array(e.Forebears[:])
 		}
 	}
+	if !k.before4 && e.hasForebears() {
+		number(k, &e.ShiftedIn)
+		k.flag(&e.LacksPast)
+	}
 	if !k.legacy && e.State != Accepted {
 		e.flyingFields(k)
 	}
 	if k.hashing {
 		k.array(e.weight.digest[:])
 	} else {
-		k.plan(&e.Plan)
+		k.lodgedPlan(&e.Plan, &k.lodged)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 // A snapshot is a series of blocks, each after its length in four bytes: the
-// head (state.fields), the entries, the claims and then the staged zones, each by ID, and an empty block.
+// head (state.fields), the entries, the claims, the staged zones and then the dormant trails, each by ID, and an empty block.
 const (
 	blockBytes    = 256 << 10
 	maxHeadBytes  = 64 << 20
@@ -31,7 +31,7 @@ const (
 // ErrWrongHash reports a snapshot that is not of the state that it should be.
 var ErrWrongHash = errors.New("index: the snapshot does not have the expected hash: fetch it from another node")
 
-// fields covers all of the state but its entries, claims and sheaves.
+// fields covers all of the state but its entries, claims, sheaves and dormant trails.
 func (s *state) fields(k *codec) {
 	rules := s.edition()
 	k.format(&rules)
@@ -47,6 +47,7 @@ func (s *state) fields(k *codec) {
 	s.ticketFields(k)
 	s.setFields(k)
 	terms := s.accountFields(k)
+	pads := s.padFields(k)
 	switch {
 	case k.hashing:
 		k.array(s.rules.Load().digest[:])
@@ -64,6 +65,7 @@ func (s *state) fields(k *codec) {
 			k.fail(err)
 			return
 		}
+		r.pads = pads
 		s.setRules(r)
 	default:
 		document(k, &s.rules.Load().charter, charter.MaxBytes)
@@ -99,6 +101,7 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		}
 		if !k.before4 {
 			number(k, &a.restsUntil)
+			k.outrankings(&a.outrankings)
 		}
 		k.closures(&closures)
 		terms[*id] = closures
@@ -123,7 +126,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		head.tickets = append(head.tickets, new(*t))
 	}
 	entries, _ := s.frozen()
-	claims, sheaves := s.claims.IsoCopy(), s.sheaves.IsoCopy()
+	claims, sheaves, trails := s.claims.IsoCopy(), s.sheaves.IsoCopy(), s.dormant.IsoCopy()
 	var carried []func()
 	for _, o := range x.observers {
 		if carrier, ok := (*o).(Carrier); ok {
@@ -134,7 +137,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		for _, save := range carried {
 			save()
 		}
-		return writeSnapshot(w, head, entries, claims, sheaves)
+		return writeSnapshot(w, head, entries, claims, sheaves, trails)
 	}, func() {}
 }
 
@@ -226,27 +229,32 @@ func readBlock(r io.Reader, limit uint32) ([]byte, error) {
 
 // batch is a block of entries, decoded.
 type batch struct {
-	entries []*Entry
+	entries []*lodging
 	sum     lattice
 }
 
 func (b *batch) decode(block []byte) error {
 	k := reader(block)
-	for len(k.buf) > 0 {
-		e := new(Entry)
+	k.lodges = true
+	for e := new(Entry); len(k.buf) > 0; {
+		*e, k.lodged = Entry{}, nil
 		e.fields(k)
 		if k.err != nil {
 			return k.err
 		}
 		e.Owner, e.Custodian, e.weight = unique.Make(e.Owner).Value(), unique.Make(e.Custodian).Value(), weigh(e.Plan)
 		b.sum.replace(nil, e)
-		b.entries = append(b.entries, e)
+		if k.lodged == nil {
+			k.lodged = new(lodging)
+		}
+		k.lodged.entry = *e
+		b.entries = append(b.entries, k.lodged)
 	}
 	return nil
 }
 
 // readSnapshot returns a state that can be hashed, and the entries to load into it.
-func readSnapshot(r io.Reader) (*state, []*Entry, error) {
+func readSnapshot(r io.Reader) (*state, []*lodging, error) {
 	block, err := readBlock(r, maxHeadBytes)
 	if err != nil {
 		return nil, nil, err
@@ -260,13 +268,13 @@ func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var entries []*Entry
+	var entries []*lodging
 	for _, b := range batches {
 		s.sum.settled().merge(&b.sum)
 		entries = append(entries, b.entries...)
 	}
 	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.
-		a, b := entries[i-1], entries[i]
+		a, b := &entries[i-1].entry, &entries[i].entry
 		if cmp.Or(cmp.Compare(max(a.Kind, Hazard), max(b.Kind, Hazard)), a.ID.Compare(b.ID)) >= 0 {
 			return nil, nil, errEncoding
 		}
@@ -290,10 +298,15 @@ func readBatches(r io.Reader) ([]*batch, error) {
 }
 
 // load derives everything from entries that the hash has vouched for.
-func (s *state) load(entries []*Entry) {
-	for _, e := range entries {
+func (s *state) load(entries []*lodging) {
+	for _, l := range entries {
+		e := &l.entry
 		if e.Kind == staged {
 			s.loadStaged(e)
+			continue
+		}
+		if e.Kind == dormant {
+			s.dormant.add(e)
 			continue
 		}
 		r, t := row{id: e.ID, entry: e}, s.entries
@@ -301,7 +314,7 @@ func (s *state) load(entries []*Entry) {
 			t = s.claims
 		}
 		if !e.State.Closed() {
-			r.slot = newSlot(e)
+			r.slot = l.slot.begin(e)
 			s.sky.insert(r.slot)
 		}
 		t.Load(r)

@@ -69,20 +69,19 @@ func TestARefusedImportLeavesAColleaguesAlone(t *testing.T) {
 	require.NoError(t, importZones(0, 1)(t.Context(), near.owner))
 }
 
-func TestAnImportWithNoNameAndABasisOfZeroIsPlain(t *testing.T) {
+func TestAnImportWithABasisOfZeroIsGivenOne(t *testing.T) {
 	t.Parallel()
 	n := serveOne(t)
-	for _, c := range []struct {
-		method, call string
-		status       int
-	}{{http.MethodPut, "", http.StatusOK}, {http.MethodDelete, "named", http.StatusTooEarly}, {http.MethodDelete, "", http.StatusOK}} {
+	require.NoError(t, importZones(0)(t.Context(), n.owner))
+	for _, c := range []struct{ method, call string }{{http.MethodPut, ""}, {http.MethodDelete, "named"}, {http.MethodDelete, ""}} {
 		r, err := http.NewRequestWithContext(t.Context(), c.method, n.web.URL+"/v1/geozones/land", bytes.NewReader(zonesOver(0)))
 		require.NoError(t, err)
 		r.Header = http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.BasisHeader: {"0"}, client.CallHeader: {c.call}}
 		answer, err := http.DefaultClient.Do(r)
 		require.NoError(t, err)
 		require.NoError(t, answer.Body.Close())
-		require.Equal(t, c.status, answer.StatusCode)
+		require.Equal(t, http.StatusTooEarly, answer.StatusCode)
+		require.NotEmpty(t, answer.Header.Get(client.BasisHeader))
 	}
 }
 

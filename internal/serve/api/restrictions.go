@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -219,6 +220,8 @@ func (c *Call) receiveGeozones(upload *book.Scratch) (read func() (*geozone.File
 		if err != nil {
 			return nil, invalid("file", err.Error())
 		}
+		sum := sha256.Sum256(content)
+		file.Digest = binary.BigEndian.Uint64(sum[:])
 		return file, nil
 	}, nil
 }

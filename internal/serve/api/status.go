@@ -11,6 +11,9 @@ import (
 
 // Status is the node's account of itself.
 func (s *Server) Status() client.Status {
+	if s.config.observer != nil {
+		return s.observerStatus()
+	}
 	log := s.config.IndexLog.Status()
 	index, book := logStatus(log), logStatus(s.config.BookLog.Status())
 	if message := s.config.Index.TimeAlarm(); message != "" {
@@ -65,7 +68,9 @@ func logStatus(s replica.Status) client.LogStatus {
 
 func (s *Server) getStatus(ctx context.Context, c *Call) error {
 	status := s.FullStatus()
-	status.Events = s.events(ctx, c)
+	if !status.Observer {
+		status.Events = s.events(ctx, c)
+	}
 	return c.JSON(http.StatusOK, status)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/space"
+	"github.com/airpact/airpact/internal/rules/standard/remoteid"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
@@ -35,6 +36,8 @@ type state struct {
 
 	tally *tally.Tally // nil until there has been a subscription
 
+	remote *remoteid.State // Its records are in sum.
+
 	// mu guards tally's pointer and the rest. Native commands take it only to expire something here.
 	mu            sync.RWMutex
 	references    table[*Reference]
@@ -42,6 +45,7 @@ type state struct {
 	statuses      table[*Status]
 	tombstones    table[*tombstone]
 	strays        table[*stray]
+	heartbeats    table[*heartbeat]
 	dependents    *btree.BTreeG[dependent]
 	envelopes     space.Index[*Reference]
 }
@@ -58,14 +62,26 @@ type dependent struct{ subscription, intent index.ID }
 var noLocks = btree.Options{NoLocks: true}
 
 func newState() *state {
-	return &state{
+	s := &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
-		strays:    newTable[*stray](),
+		strays: newTable[*stray](), heartbeats: newTable[*heartbeat](),
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
 			return cmp.Or(a.subscription.Compare(b.subscription), a.intent.Compare(b.intent)) < 0
 		}, noLocks),
+	}
+	s.remote = remoteid.New(s.hashRecord)
+	return s
+}
+
+// hashRecord puts a record in the hash, or takes it out.
+func (s *state) hashRecord(r *wire.Record, comes bool) {
+	s.used = true
+	if comes {
+		s.sum.Add(digest(r))
+	} else {
+		s.sum.Remove(digest(r))
 	}
 }
 
@@ -102,10 +118,10 @@ func (t table[T]) put(s *state, id index.ID, value T) {
 		old, _ = t.Delete(row[T]{id: id})
 	} else {
 		old, _ = t.Set(row[T]{id, value})
-		s.sum.Add(digest(value.record()))
+		s.hashRecord(value.record(), true)
 	}
 	if old.value != none {
-		s.sum.Remove(digest(old.value.record()))
+		s.hashRecord(old.value.record(), false)
 	}
 }
 

@@ -38,6 +38,8 @@ class Call:
     params: dict[str, str] = field(default_factory=dict)
     headers: dict[str, str] = field(default_factory=dict)
     streams: bool = False
+    bearer: str | None = None
+    """Is sent in place of the client's own credential."""
 
     @property
     def writes(self) -> bool:
@@ -46,7 +48,8 @@ class Call:
     @property
     def is_urgent(self) -> bool:
         """Says whether it is for a drone in the air, and so must not wait behind a burst of filings."""
-        return self.streams or "If-Match" in self.headers or self.path.endswith(("/positions", "/declare"))
+        endings = ("/positions", "/positions/passes", "/declare", "/exit")
+        return self.streams or "If-Match" in self.headers or self.path.endswith(endings)
 
 
 class _Tries:
@@ -176,7 +179,8 @@ class Caller:
         try:
             async with self.nodes.patience(node, ATTEMPT_S):
                 while True:
-                    tries.headers["Authorization"] = f"Bearer {self._token().strip()}".strip()
+                    bearer = self._token() if call.bearer is None else call.bearer
+                    tries.headers["Authorization"] = f"Bearer {bearer.strip()}".strip()
                     if call.writes:
                         tries.headers["Airpact-Basis"] = str(self._basis.get())
                     url = httpx.URL(node.url + call.path).copy_merge_params(call.params)

@@ -1,0 +1,39 @@
+package usage
+
+// This file keeps a provider's own operators out of the pads that it has set aside for others.
+// The index cannot, since it knows no operators.
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/fail"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// PadAgainst returns a pad of the provider's that keeps out a caller's plan, by the local copy of the index, or nil.
+func (m *Meter) PadAgainst(c access.Caller, id index.ID, priority int, plan *geo.Plan) *index.Pad {
+	if priority > 0 || c.Provider {
+		return nil
+	}
+	return m.index.OwnPadAgainst(m.id, c.PadGroups, id, plan)
+}
+
+// RefuseOthersPads refuses an ordinary filing if any of its plans enters a pad whose group its operator is not in.
+func (m *Meter) RefuseOthersPads(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) error {
+	for _, plan := range plans {
+		if m.PadAgainst(c, id, priority, plan) == nil {
+			continue
+		}
+		// This node may not yet have heard that the pad is gone, or that the flight holds this sky.
+		if err := m.logs.Fresh(ctx); err != nil {
+			return err
+		}
+		if pad := m.PadAgainst(c, id, priority, plan); pad != nil {
+			return fail.New(http.StatusForbidden, "pad_closed", "the plan enters pad %s, which the provider keeps for the operators in group %d", pad.ID, pad.Group)
+		}
+	}
+	return nil
+}
