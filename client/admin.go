@@ -16,8 +16,6 @@ type Status struct {
 	Voter    bool   `json:"voter"`
 	Leader   string `json:"leader"`
 	Pool     string `json:"pool,omitempty"`
-	// Observer says that it is an observer, which has no Provider, Leader or Book.
-	Observer bool `json:"observer,omitzero"`
 	// Assurance is what a clearance would now get: Certified or Majority. It is empty while the index is not ready.
 	Assurance string `json:"assurance,omitempty"`
 	// Version is the program's, and Charter the charter's.
@@ -111,8 +109,6 @@ type CredentialRequest struct {
 	ReadOnly bool `json:"read_only,omitzero"`
 	// Custody lets it watch the flights in the provider's custody and, unless it is ReadOnly, declare one off nominal.
 	Custody bool `json:"custody,omitzero"`
-	// Crewed lets it feed in the tracks of crewed aircraft.
-	Crewed bool `json:"crewed,omitzero"`
 	// Expires is when it stops working. The default is never.
 	Expires time.Time `json:"expires,omitzero"`
 }
@@ -125,7 +121,6 @@ type Credential struct {
 	Authority   string    `json:"authority,omitempty"`
 	ReadOnly    bool      `json:"read_only,omitzero"`
 	Custody     bool      `json:"custody,omitzero"`
-	Crewed      bool      `json:"crewed,omitzero"`
 	Expires     time.Time `json:"expires,omitzero"`
 	Issued      time.Time `json:"issued,omitzero"`
 	Token       string    `json:"token,omitempty"`

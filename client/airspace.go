@@ -128,17 +128,13 @@ type Obstacles struct {
 	Meetings []Meeting     `json:"meetings,omitempty"`
 	// Reservation is the id that the flight has or would have, by which a restriction can admit it.
 	Reservation string `json:"reservation,omitempty"`
-	// ClosedRegions names the regions whose terms or pads refuse the plan.
+	// ClosedRegions names the regions whose terms refuse the plan.
 	ClosedRegions []string `json:"closed_regions,omitempty"`
-	// ClosedPads has the ids of those pads: at most one for each volume.
-	ClosedPads []string `json:"closed_pads,omitempty"`
 	// EarliestDelayS is the least delay that would clear the plan, if one was found.
 	EarliestDelayS *float64 `json:"earliest_delay_s,omitempty"`
 	// ClearHigherM and ClearLowerM are how much higher, and lower, the main route could cruise to be clear with no delay, if that was found.
 	ClearHigherM float64 `json:"clear_higher_m,omitzero"`
 	ClearLowerM  float64 `json:"clear_lower_m,omitzero"`
-	// Detour is a way round, if one was asked for and found.
-	Detour *Detour `json:"detour,omitempty"`
 	// Alternative is the plan that a dry run would be granted, as in Flight.
 	Alternative int    `json:"alternative,omitempty"`
 	Next        string `json:"next,omitempty"`

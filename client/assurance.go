@@ -20,7 +20,7 @@ func AssuranceOf(certified bool) string {
 	return Majority
 }
 
-// WithCertified returns a client whose filings, changes, shifts, activations, raw commits and writes to a restriction
+// WithCertified returns a client whose filings, changes, activations, raw commits and writes to a restriction
 // succeed only once they are certified. While the pool cannot certify, they fail with the code
 // "not_certified". It shares c's connections.
 //

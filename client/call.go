@@ -17,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/airpact/airpact/internal/base/backlog"
 	"github.com/airpact/airpact/internal/base/balance"
 	"github.com/airpact/airpact/internal/base/compact"
 )
@@ -55,8 +54,6 @@ type Request struct {
 	lastEventID string
 	isStream    bool
 	isImport    bool
-	// isUrgent puts the call before others that wait for a connection.
-	isUrgent bool
 	// isCompact is set if Body is in the compact encoding, and takesCompact if the answer may be.
 	isCompact, takesCompact bool
 }
@@ -81,10 +78,7 @@ func (c *Client) do(ctx context.Context, request Request, out any) (last *node, 
 		return nil, fmt.Errorf("client: encode the request: %w", err)
 	}
 	request.Path = c.inView(request.Path)
-	if request.isUrgent {
-		ctx = backlog.Urgent(ctx)
-	}
-	err = c.retry(ctx, request, func(ctx context.Context, at *node) (int, error) {
+	err = c.retry(ctx, request, func(at *node) (int, error) {
 		last = at
 		return c.exchange(ctx, at, request, body, out)
 	})
@@ -124,17 +118,16 @@ func (c *Client) remove(ctx context.Context, path string) error {
 }
 
 // retry runs try at one node after another, until one gives a verdict or time is up.
-func (c *Client) retry(ctx context.Context, request Request, try func(context.Context, *node) (int, error)) (err error) {
+func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (err error) {
 	unanswered := request.tries != nil && request.tries.unknown
 	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	var tried []*node
-	next := ctx // of the next attempt
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now, request.isStream, tried...)
 		var status int
 		at.Begin(now)
-		status, err = try(next, at)
-		at.End(now)
+		status, err = try(at)
+		at.End()
 		unknown := status >= http.StatusInternalServerError && (status != http.StatusServiceUnavailable || fromProxy(err)) || status == 0 && !neverSent(err)
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{
@@ -157,7 +150,6 @@ func (c *Client) retry(ctx context.Context, request Request, try func(context.Co
 			tried = nil
 		}
 		at.Failed()
-		next = backlog.After(ctx, status, err)
 		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
 			break
 		}
@@ -216,8 +208,7 @@ func worthRepeating(status int) bool {
 
 func neverSent(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	undialled := ok && failure.Op == "dial"
-	return undialled || errors.Is(err, backlog.ErrBusy) || hopeless(err)
+	return (ok && failure.Op == "dial") || hopeless(err)
 }
 
 // hopeless is whether an attempt failed before it was sent, in a way that waiting will not mend.

@@ -50,8 +50,6 @@ type FlightNews struct {
 	Token     string `json:"token"`
 	Custodian string `json:"custodian"`
 	Flags     []Flag `json:"flags"`
-	// WayOut is as in Flight. A busy stream leaves it out, and so does a webhook.
-	WayOut *WayOut `json:"way_out,omitempty"`
 	// HandoffOverdue names the provider that should have taken custody and has not.
 	HandoffOverdue string `json:"handoff_overdue,omitempty"`
 }
@@ -106,7 +104,6 @@ type Stream struct {
 	toRead                []string
 
 	// The present connection.
-	at       *node
 	cursors  int
 	blocks   *blocks
 	hangUp   func()
@@ -159,22 +156,11 @@ func (s *Stream) Next() (Event, error) {
 	return Event{}, io.ErrClosedPipe
 }
 
-// connect keeps a stream from the seat. A new client finds out which node that is only by connecting, so it may connect twice.
 func (s *Stream) connect() error {
-	c, from := s.client, s.cursor
-	knewSeat := slices.ContainsFunc(c.nodes, (*node).Seated)
-	if err := c.retry(s.ctx, s.request, s.connectTo); err != nil || knewSeat || c.config.NoRetry {
-		return err
-	}
-	if !s.at.Seated() || c.pick(time.Now(), true) == s.at {
-		return nil
-	}
-	s.Close()
-	s.cursor = from
-	return c.retry(s.ctx, s.request, s.connectTo)
+	return s.client.retry(s.ctx, s.request, s.connectTo)
 }
 
-func (s *Stream) connectTo(_ context.Context, at *node) (int, error) {
+func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer s.watchdog.Stop()
@@ -196,25 +182,11 @@ func (s *Stream) connectTo(_ context.Context, at *node) (int, error) {
 		return readAnswer(response, nil)
 	}
 	s.cursor = cmp.Or(s.cursor, response.Header.Get("Airpact-Cursor"))
-	s.at = at
-	at.learnLoad(response.Header)
 	at.AddStreams(1)
 	s.hangUp = func() { at.AddStreams(-1); cancel(nil); _ = response.Body.Close() }
-	s.blocks = &blocks{from: watchedBody{response.Body, s.watchdog}}
+	s.blocks = &blocks{from: response.Body}
 	s.doubtNews()
 	return http.StatusOK, nil
-}
-
-// watchedBody runs a stream's watchdog during each read. One read may bring a hundred events.
-type watchedBody struct {
-	io.Reader
-	watchdog *time.Timer
-}
-
-func (w watchedBody) Read(p []byte) (int, error) {
-	w.watchdog.Reset(streamSilence)
-	defer w.watchdog.Stop()
-	return w.Reader.Read(p)
 }
 
 // read returns the connection's next whole event. The cursor moves only at the
@@ -224,7 +196,9 @@ func (s *Stream) read() (Event, error) {
 		if event, found := s.missedNews(); found {
 			return event, nil
 		}
+		s.watchdog.Reset(streamSilence)
 		block, err := s.blocks.next()
+		s.watchdog.Stop()
 		if err != nil {
 			return Event{}, err
 		}

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 )
 
@@ -19,14 +18,10 @@ type FlightRequest struct {
 	// clears with the least delay is granted. Each further cruising height of a Route counts as one.
 	Alternatives []Alternative `json:"alternatives,omitempty"`
 	Priority     int           `json:"priority,omitempty"`
-	// PriorityReason says why the flight needs its priority, in up to 500 bytes. It is kept as Details are.
-	PriorityReason string `json:"priority_reason,omitempty"`
 	// Details is any JSON object. It never leaves the provider. A change that has none keeps the flight's.
 	Details json.RawMessage `json:"details,omitempty"`
 	// DelayUpToS lets the pool grant the earliest clear departure within this many seconds.
 	DelayUpToS float64 `json:"delay_up_to_s,omitempty"`
-	// Detour asks for a way round for Route, should no plan be clear within DelayUpToS.
-	Detour *DetourRequest `json:"detour,omitempty"`
 }
 
 // Alternative is another plan, as Volumes or as a Route.
@@ -67,15 +62,10 @@ type Flight struct {
 	Assurance string `json:"assurance"`
 	// Arrivals is filled in when the flight is filed or changed as a Route.
 	Arrivals []Arrival `json:"arrivals,omitempty"`
-	// Detour is filled in when a filing or a change has taken one.
-	Detour *Detour `json:"detour,omitempty"`
-	// WayOut is filled in by Exit, and when a flight is read whose drone one of its flags has caught.
-	WayOut *WayOut `json:"way_out,omitempty"`
 	// HandoffOverdue names a provider that should have taken custody and has not.
 	HandoffOverdue string `json:"handoff_overdue,omitempty"`
-	// PriorityReason and Details are filled in when the flight is read or listed.
-	PriorityReason string          `json:"priority_reason,omitempty"`
-	Details        json.RawMessage `json:"details,omitempty"`
+	// Details is filled in when the flight is read or listed.
+	Details json.RawMessage `json:"details,omitempty"`
 	// DetailsMissing says that this plan's request was never acknowledged. Repeating it saves the details.
 	DetailsMissing bool `json:"details_missing,omitempty"`
 	// Unrecorded says that the flight closed between a backup and the loss of its provider's book. Its plan
@@ -173,7 +163,7 @@ func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flig
 // Change replaces the plan of the flight whose current token is token. A
 // refusal leaves the old plan in force.
 func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
-	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: packable{&plan}, isUrgent: plan.Priority > 0})
+	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: packable{&plan}})
 }
 
 // Flight reads a flight, with its details.
@@ -184,7 +174,7 @@ func (c *Client) Flight(ctx context.Context, id string) (*Flight, error) {
 // Cancel cancels a flight and frees its sky. A drone that has reported from the
 // air keeps a hazard until End is called, which then answers 410.
 func (c *Client) Cancel(ctx context.Context, id string) (*Flight, error) {
-	return c.callFlight(ctx, Request{Method: http.MethodDelete, Path: flightPath(id), isUrgent: true})
+	return c.callFlight(ctx, Request{Method: http.MethodDelete, Path: flightPath(id)})
 }
 
 // Activate says that the flight is about to take off. It gets a new token.
@@ -199,7 +189,7 @@ func (c *Client) ActivateVersion(ctx context.Context, id, token string) (*Flight
 
 // End ends a flight and frees the rest of its sky.
 func (c *Client) End(ctx context.Context, id string) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/end", isUrgent: true})
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/end"})
 }
 
 // Check is a dry run: it says what would block the plan, and reserves nothing.
@@ -236,18 +226,13 @@ func (e *UnnamedError) Error() string {
 // Flights yields all of the caller's flights. An error ends the sequence. After the
 // last flight, that is an *UnnamedError if the provider cannot tell whose some flights are.
 func (c *Client) Flights(ctx context.Context) iter.Seq2[Flight, error] {
-	return c.FlightsWhere(ctx, FlightFilter{})
-}
-
-// FlightsWhere is Flights for those that a filter chooses.
-func (c *Client) FlightsWhere(ctx context.Context, filter FlightFilter) iter.Seq2[Flight, error] {
 	return func(yield func(Flight, error) bool) {
 		var unnamed []string
 		open := func(l *FlightList) ([]Flight, string) {
 			unnamed = l.Unnamed
 			return flightsOf(l)
 		}
-		for flight, err := range pages(ctx, c, strings.TrimSuffix("/v1/flights?"+filter.Query().Encode(), "?"), open) {
+		for flight, err := range pages(ctx, c, "/v1/flights", open) {
 			if !yield(flight, err) || err != nil {
 				return
 			}
@@ -262,7 +247,7 @@ func flightsOf(l *FlightList) ([]Flight, string) { return l.Flights, l.Next }
 
 // Declare publishes or renews a flight's hazard, or withdraws it.
 func (c *Client) Declare(ctx context.Context, id string, word Declaration) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/declare", Body: &word, isUrgent: true})
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/declare", Body: &word})
 }
 
 // Position returns a flight's latest reported position.
@@ -285,6 +270,6 @@ func (c *Client) ReportPositionWithPass(ctx context.Context, reservation, pass s
 // EndWithSecret ends a flight at any provider, even if its home provider is
 // down. The client's own credential is not sent.
 func (c *Client) EndWithSecret(ctx context.Context, reservation, pass, secret string) (*Reservation, error) {
-	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/end", Body: &EndRequest{Secret: secret}, isUrgent: true}
+	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/end", Body: &EndRequest{Secret: secret}}
 	return call[Reservation](ctx, c.WithToken(pass), request)
 }

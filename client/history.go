@@ -32,11 +32,6 @@ type Holding struct {
 	Token     string   `json:"token"`
 	Custodian string   `json:"custodian"`
 	Volumes   []Volume `json:"volumes"`
-	// Authority, Reason, Zone and Admits are a restriction's, as in Reservation.
-	Authority string   `json:"authority,omitempty"`
-	Reason    string   `json:"reason,omitempty"`
-	Zone      string   `json:"zone,omitempty"`
-	Admits    []string `json:"admits,omitempty"`
 	// From and Until say when it was in force, within the minute that the proof covers.
 	From  time.Time `json:"from"`
 	Until time.Time `json:"until"`

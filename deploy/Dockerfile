@@ -4,15 +4,15 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /airpact ./cmd/airpact && mkdir /empty
+RUN CGO_ENABLED=0 go build -trimpath -o /airpact ./cmd/airpact
 
 FROM scratch
 # For the standard API's notifications, which go to hosts with public certificates.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /airpact /airpact
-# A new volume takes the owner of the folder that it covers.
-COPY --from=build --chown=65532:65532 /empty /node
 USER 65532:65532
-# Mount the node's folder at /node. See docs/guides/deploying.md.
+# Mount the node's folder at /node, and a folder of the host's /dev/shm at
+# /dev/shm. A container's own is emptied when it restarts, and a node that has
+# lost its mark there cannot vote until it has caught up. See docs/operations.md.
 ENTRYPOINT ["/airpact"]
 CMD ["node", "--dir", "/node"]

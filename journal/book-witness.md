@@ -2,7 +2,7 @@
 
 ## Problem
 
-A provider stopped until an administrator acted, although two of its three nodes ran: after a power cut that one machine did not survive, after a reboot or a full disk beside a dead node, and when a newcomer lost a disk before its first election. A rebooted disk may be an old copy, and the absent node may hold the only other copy of a write. [witnesses.md](witnesses.md) modelled a cure. This page is about building it, and [docs/design/holders.md](../docs/design/holders.md) says what it does.
+A provider stopped until an administrator acted, although two of its three nodes ran: after a power cut that one machine did not survive, after a reboot or a full disk beside a dead node, and when a newcomer lost a disk before its first election. A rebooted disk may be an old copy, and the absent node may hold the only other copy of a write. [witnesses.md](witnesses.md) modelled a cure. This page is about building it, and [docs/holders.md](../docs/holders.md) says what it does.
 
 ## What changed from the model
 
@@ -38,9 +38,9 @@ The record lives in the ledger and not in the index. So it moves no cursor, and 
 
 ## What it costs
 
-**A book now needs the pool to lose a node,** or [a notice](book-notice.md), which came later. With both gone at once it takes no writes. No design avoids that: if two nodes could write unwitnessed, the other pair could never know that they had not.
+**A book now needs the pool to lose a node.** With both gone it takes no writes. No design avoids that: if two nodes could write unwitnessed, the other pair could never know that they had not.
 
-**A restart beside a dead sibling needs the pool too.** A recovery used to tell every sibling, so that they would turn away [the machine that it left behind](bugs/mark-on-a-machine-that-was-left.md). The absent one is no longer told, and with that old machine it could have served a stale book. So the pool keeps each node's last recovery. We first tried to catch this by comparing terms, but two stale nodes can raise their terms together.
+**A restart beside a dead sibling needs the pool too.** A recovery used to tell every sibling, so that they would turn away [the machine that it left behind](bug-mark-on-a-machine-that-was-left.md). The absent one is no longer told, and with that old machine it could have served a stale book. So the pool keeps each node's last recovery. We first tried to catch this by comparing terms, but two stale nodes can raise their terms together.
 
 **A stall when a holder goes.** The longest wait for a write in the simulation, with a pool that answers in about 48 ms:
 
@@ -66,7 +66,7 @@ We take the extra 0.8 cores to be the third node's syncs and acknowledgements, b
 
 ## Choices
 
-**Drop a node only while a write waits for it.** Dropping it as its connection breaks would save 100 ms. But machines that lose power together die milliseconds apart, and the leader's last act would be to name two holders, of which one may never return. For the same reason a stopping node only says so, and is dropped at the first write that it lacks. An idle book now [drops it too](book-notice.md#what-a-second-reader-found), half a second after it has gone.
+**Drop a node only while a write waits for it.** Dropping it as its connection breaks would save 100 ms. But machines that lose power together die milliseconds apart, and the leader's last act would be to name two holders, of which one may never return. For the same reason a stopping node only says so, and is dropped at the first write that it lacks.
 
 **A slow node runs up a debt.** One limit of 100 ms never drops a disk that takes 40 ms over every sync. So lags beyond 20 ms add up.
 

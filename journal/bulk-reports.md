@@ -1,7 +1,5 @@
 # Many drones' reports in one request
 
-Reports that change nothing were later taken off their goroutines: see [routine-reports.md](routine-reports.md).
-
 Nine reports in ten change nothing, and yet each paid for a request, a barrier of the book and a barrier of the index. 15,000 a second filled a core of every node.
 
 `POST /v1/positions` shares those three. In all else a report takes the single report's path, on a goroutine of its own, with its own ticket and a copy of the request's origin. So limits, fairness and the fence needed no new rule, and the checker only splits the exchange.

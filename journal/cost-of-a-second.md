@@ -65,8 +65,6 @@ A node had about twenty chores and two logs, each with a timer of its own. They 
 
 Part of the last gain needs the nodes' clocks to agree within a few milliseconds, so that a seat's round serves its mirrors too. On separate machines it may be smaller. The target of 0.4 is missed. What is left is mostly heartbeats, and slower ones would leave less room before a busy peer is taken for dead.
 
-A later profile of an almost idle pool, on a busy machine, sampled 0.7 cores. Receiving and answering messages took 34%, the scheduler 20%, reading the machine's load 5%, and making a log's status for chores 4%. The last two could be made cheaper, but would save 0.06 cores at most, so they were left.
-
 ## The tick of a large pool
 
 Simulated, with 25 providers and 1,500 writes a second. Writes had a p99 of 54 to 55 throughout.

@@ -11,7 +11,7 @@ Fault runs passed while scripts cleared rivals onto drones. There were two reaso
 
 ## What was chosen
 
-The rule was written from the invariant alone, before the product's new code could be read: see [the checker](../docs/design/checker.md#drones-in-the-air). It follows no place, window or hold. It has four excuses, and the first three come with the rule's design:
+The rule was written from the invariant alone, before the product's new code could be read: see [the checker](../docs/checker.md#drones-in-the-air). It follows no place, window or hold. It has four excuses, and the first three come with the rule's design:
 
 | Excuse | Why |
 |---|---|

@@ -1,7 +1,5 @@
 # Hundreds of readers, each with a few areas
 
-The sieve was later replaced by [sheets](sheets.md).
-
 ## The problem
 
 [Each reader matches for itself](readers-match-for-themselves.md). That was chosen when the peak had five streams. It now has some hundreds of operators, whose areas lie all over the metro, so neither the dispatcher's cells nor a box round a reader's areas rules anything out. Every reader searched for every change. In a profile of [a burst](bursts.md), streams took 4.0 of the nodes' 20.9 cores, and 2.4 of those went on matching.

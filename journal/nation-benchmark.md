@@ -14,17 +14,17 @@ The weather hold is planned like any change: each flight keeps its route, and is
 
 ## Regions
 
-At first a region was one polygon, which must lie within 1,500 km of its first vertex. So it could not follow a provider's metros.
+A region is one polygon, which must lie within 1,500 km of its first vertex. So it cannot follow a provider's metros.
 
 | Option | Result |
 |---|---|
 | A region round one metro for each provider | Not built. 25 of the 40 metros would have no custodian |
 | An even grid | Not built. Borders would miss most metros, and no flight would cross one |
-| Cuts moved to the nearest metro's middle (used at first) | With 15 providers, borders run through 29 metros, and 3.8% of plans crossed in one small run. The peak has 20% |
+| Cuts moved to the nearest metro's middle (kept) | With 15 providers, borders run through 29 metros, and 3.8% of plans crossed in one small run. The peak has 20% |
 
 An outline starts in the middle of a long side, which lets a tile be nearly twice as long. Seven providers then cover every metro; five cover 37, and three cover 16. The first way of shrinking a tile that was too large took as much from each side, and left a lone provider with no metro at all.
 
-Since [a region can be several polygons](regions-of-many-polygons.md), each metro's four districts go to providers that serve it. Flights were already drawn to leave their district one time in five, so no flight changed. With 15 providers, 1,053 of 5,538 plans cross in `TestOneOfTheNationsPlansInFiveCrossesABorder`.
+When a provider can have several polygons, its region should follow its metros, and the share of crossings should be set again.
 
 ## What only showed at size
 

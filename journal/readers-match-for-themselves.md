@@ -1,6 +1,6 @@
 # Readers match for themselves
 
-The feed's own turns and grids were later replaced by admission's and the index's: see [scale-out.md](scale-out.md#events). Most readers now look their areas up on [sheets](sheets.md).
+The feed's own turns and grids were later replaced by admission's and the index's: see [scale-out.md](scale-out.md#events).
 
 ## The problem
 

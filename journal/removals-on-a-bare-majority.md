@@ -1,6 +1,6 @@
 # A pool that removes too many dead providers forfeits `certified`
 
-This replaces the end of the fix in [three seats certified after two were removed](bugs/two-removed-on-a-fork.md).
+This replaces the end of the fix in [three seats certified after two were removed](bug-two-removed-on-a-fork.md).
 
 ## Problem
 

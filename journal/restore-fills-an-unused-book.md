@@ -79,7 +79,7 @@ The manual's steps were followed on real processes, by a model that had not writ
 
 Deriving the new tokens from the provider's key and the attempt would make a repeat exact too, but needs a new field in the answer. Rotating whichever credential the folder cannot use was rejected: a repeat from an old folder would then replace credentials and passes that are in use.
 
-One cost is larger than it reads above. From the moment that the passes are replaced, a drone in the air gets 401 until its operator has been confirmed, has read the flight and has passed the new one on. The pool and the book are two logs, so a restore that is cut between that step and the opening has already stopped the old passes, and nobody can read the new ones until it has been run again. That is a known issue. Opening the book first, with the order for new seals in the same write, would mend it. But an operator could then read a pass that is about to be replaced, so it needs more thought than a swap of two lines. Nor would the swap get a drone its pass sooner. The opening retires or suspends every credential, so nobody reads a flight until the administrator has run the command again either way.
+One cost is larger than it reads above. From the moment that the passes are replaced, a drone in the air gets 401 until its operator has been confirmed, has read the flight and has passed the new one on. The pool and the book are two logs, so a restore that is cut between that step and the opening has already stopped the old passes, and nobody can read the new ones until it has been run again. That is a known issue. Opening the book first, with the order for new seals in the same write, would mend it. But an operator could then read a pass that is about to be replaced, so it needs more thought than a swap of two lines.
 
 ## Two small ones beside it
 

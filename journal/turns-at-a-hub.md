@@ -54,4 +54,4 @@ They were put in the same line, and taken out again ("Keep turns to the standard
 
 **A corridor through the standard's API** has no more round trips in series than one volume has. In an empty sky with a round trip of 200 ms, a query and a write took 525 ms at the median for 228 volumes, and 521 for one. The trips are 500. With syncs of 50 ms they took 603 and 647 against 652.
 
-**`bench contested`** was guessed to be slow for its refusals. At scale 0.2, where 6% are refused, two nodes' profile is flat: system calls 18%, checking signatures 11%, the ordered step 7%, the book 7%, and wording refusals 0.2%. Nothing was changed. At full scale with 30 ms between providers, two runs collapsed, with about two plans in three refused and a p99 of 10 s or more. Both were void, since the host was short of processors and the generator late. [The cause](overload-keeps-throughput.md) was in admission.
+**`bench contested`** was guessed to be slow for its refusals. At scale 0.2, where 6% are refused, two nodes' profile is flat: system calls 18%, checking signatures 11%, the ordered step 7%, the book 7%, and wording refusals 0.2%. Nothing was changed. At full scale with 30 ms between providers, two runs collapsed, with about two plans in three refused and a p99 of 10 s or more. Both were void, since the host was short of processors and the generator late. A profile of that state is still wanted.

@@ -30,7 +30,7 @@ The first three were seen on real processes, and the others in the simulation.
 
 ## What stays open
 
-A provider that lists its third node must give notice from then on. With two providers down it cannot until that node runs. Excusing it would need a recovery to know since when the node was listed, which is not modelled. [A simpler cure](book-notice.md#a-third-node) came later.
+A provider that lists its third node must give notice from then on. With two providers down it cannot until that node runs. Excusing it would need a recovery to know since when the node was listed, which is not modelled.
 
 ## What held
 

@@ -114,8 +114,7 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 		if file, isFile := backup.(io.Closer); isFile {
 			defer file.Close()
 		}
-		reach, err := reachOf(io.NewSectionReader(backup, 0, math.MaxInt64))
-		if err != nil {
+		if _, _, err := book.VerifyBackup(io.NewSectionReader(backup, 0, math.MaxInt64)); err != nil {
 			return err
 		}
 		done, err := m.Restore(cmd.Context(), backup)
@@ -123,9 +122,6 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 			return err
 		}
 		describeRestore(cmd.OutOrStdout(), m, done)
-		if reach != "" {
-			fmt.Fprintf(cmd.OutOrStdout(), "The backup has all that was acknowledged before %s.\n", reach)
-		}
 		return adviseConfirming(cmd.Context(), cmd.OutOrStdout(), m)
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geojson"
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
@@ -77,7 +79,6 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 	flags.BoolVar(&f.config.Issued, "issued", true, "send the load with issued credentials, as real operators do, and not with those in pool.json")
 	flags.BoolVar(&f.config.Bare, "bare", false, "leave out the drones aloft and the many operators, to compare with earlier builds")
 	flags.StringVar(&f.config.Client, "client", sim.GoClient, "go, or plain: JSON to each node in turn, with no header of Airpact's own")
-	flags.IntVar(&f.config.Gateway, "gateway", 0, "send up to this many of an operator's reports in one request; 0 sends each alone (default: 100 for nation, else 0)")
 	flags.IntVar(&f.config.ViaClient, "via-client", sim.DefaultViaClient, "send one request in this many through the Go client itself, and the rest through a cheaper sender")
 	flags.StringSliceVar(&f.cases, "case", f.cases, "the cases of neighbours to run")
 	flags.Lookup("case").DefValue = "all"
@@ -218,9 +219,6 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}
-	if given("gateway") {
-		config.Gateway = f.config.Gateway
-	}
 	if given("writes") {
 		config.WritesPerS = f.config.WritesPerS
 	}
@@ -328,7 +326,30 @@ func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Poo
 	case options.TLS:
 		return nil, errors.New("a pool that --binary lays out cannot serve HTTPS on loopback")
 	}
-	return pool.CreateBy(cmd.Context(), f.binary, options)
+	regions, err := os.CreateTemp("", "airpact-regions-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.Remove(regions.Name()) }()
+	if err := errors.Join(json.NewEncoder(regions).Encode(featuresOf(options.Regions)), regions.Close()); err != nil {
+		return nil, err
+	}
+	return pool.CreateBy(cmd.Context(), f.binary, options, "--regions", regions.Name())
+}
+
+// featuresOf returns regions as --regions takes them.
+func featuresOf(regions []pool.Region) *geojson.FeatureCollection {
+	features := geojson.NewFeatureCollection()
+	for _, region := range regions {
+		var ring orb.Ring
+		for _, vertex := range region.Polygon {
+			ring = append(ring, vertex)
+		}
+		feature := geojson.NewFeature(orb.Polygon{ring})
+		feature.Properties = geojson.Properties{"id": region.ID, "name": region.Name}
+		features.Append(feature)
+	}
+	return features
 }
 
 func slowDisks(p *pool.Pool, syncTakes time.Duration) error {

@@ -14,8 +14,8 @@ const nationLeastTrip, nationLongestTrip = 10 * time.Millisecond, 70 * time.Mill
 // nationRegions takes 0 for the usual number of providers.
 func nationRegions(providers int) []pool.Region {
 	regions := pool.Grid(cmp.Or(providers, traffic.NationProviders))
-	for i, polygons := range traffic.NationRegions(len(regions)) {
-		regions[i].Polygon, regions[i].MorePolygons = polygons[0], polygons[1:]
+	for i, polygon := range traffic.NationRegions(len(regions)) {
+		regions[i].Polygon = polygon
 	}
 	return regions
 }

@@ -64,7 +64,6 @@ A run that fails keeps the nodes' disks and logs, its history and its report.`,
 	flags.IntVar(&config.Pool.Port, "port", 0, "the first port (default: free ones)")
 	flags.IntVar(&config.Pool.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&config.Binary, "binary", "", "the airpact program that the nodes run (default: this one)")
-	flags.BoolVar(&config.Observer, "observer", false, "run an observer too, kill it now and then, and judge its queries")
 	flags.StringVar(&poolFile, "pool", "", "the pool.json of a running pool to load and judge, while you make its faults")
 	flags.StringVar(&historyFile, "judge", "", "judge a kept "+chaos.HistoryFile+" again, and run nothing")
 	return cmd

@@ -39,7 +39,6 @@ func credentialsIssueCommand() *cobra.Command {
 	flags.StringVar(&want.Authority, "authority", "", "the authority in the charter whose restrictions it may publish")
 	flags.BoolVar(&want.ReadOnly, "read-only", false, "let it read and watch, and change nothing")
 	flags.BoolVar(&want.Custody, "custody", false, "let it use 'airpact custody'")
-	flags.BoolVar(&want.Crewed, "crewed", false, "let it feed in crewed aircraft, as 'airpact tracks' does")
 	life := flags.Duration("for", 0, "how long it lasts, such as 8h (default: until it is revoked)")
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		want.Operator = args[0]
@@ -70,9 +69,6 @@ func credentialsListCommand() *cobra.Command {
 					expires = c.Expires.Format(timeLayout)
 				}
 				may := rights(c.MaxPriority, c.Authority, c.ReadOnly, c.Custody)
-				if c.Crewed {
-					may += ", crewed traffic"
-				}
 				if c.Unconfirmed {
 					may = "none until it is confirmed; then " + may
 				}

@@ -22,12 +22,6 @@ func flightsCommand() *cobra.Command {
 		ValidArgsFunction: o.completeFlights,
 	}
 	all := cmd.Flags().Bool("all", false, "also list flights that have ended or been cancelled")
-	var filter client.FlightFilter
-	var where areaFlags
-	cmd.Flags().StringSliceVar(&filter.States, "state", nil, "list only those in these states, such as accepted,activated")
-	cmd.Flags().StringSliceVar(&filter.Flags, "flag", nil, "list only those with these flags: outranked, restriction, hazard, undone, any or none")
-	where.registerOutline(cmd)
-	where.registerTimes(cmd)
 	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
 		if len(args) > 0 {
 			flight, err := o.client.Flight(ctx, args[0])
@@ -36,13 +30,7 @@ func flightsCommand() *cobra.Command {
 			}
 			return o.showFlight(flight)
 		}
-		filter.Live, filter.Start, filter.End = !*all && filter.States == nil, where.area.Start, where.area.End
-		if area, err := where.one(ctx, o.client); err != nil {
-			return err
-		} else if area != nil {
-			filter.Circle, filter.Polygon = area.Circle, area.Polygon
-		}
-		list, err := o.listFlights(ctx, filter)
+		list, err := o.listFlights(ctx, !*all)
 		if err != nil {
 			return err
 		}
@@ -98,8 +86,6 @@ func (o *operator) showFlight(flight *client.Flight) error {
 		}
 		if flight.DelayS > 0 {
 			rows = append(rows, []string{"Delayed", fmt.Sprintf("depart %v later than you asked", inSeconds(flight.DelayS))})
-		} else if flight.DelayS < 0 {
-			rows = append(rows, []string{"Shifted", fmt.Sprintf("depart %v earlier than you asked", inSeconds(-flight.DelayS))})
 		}
 		for _, leg := range flight.Legs {
 			rows = append(rows, []string{"Leg", leg.Region + " from " + utc(leg.Start)})
@@ -119,7 +105,6 @@ func (o *operator) showFlight(flight *client.Flight) error {
 			}
 			rows = append(rows, []string{"Flag", flag.Reason + ": " + flag.Reservation})
 		}
-		rows = append(rows, wayOutRows(flight.ID, flight.WayOut)...)
 		if flight.HandoffOverdue != "" {
 			rows = append(rows, []string{"Flag", flagReasons(nil, flight.HandoffOverdue)})
 		}
@@ -130,7 +115,6 @@ func (o *operator) showFlight(flight *client.Flight) error {
 			rows = append(rows, []string{"Details", string(flight.Details)})
 		}
 		o.table(rows)
-		o.sayDetour("Your route is blocked, and a DETOUR was cleared in its place: the aircraft must fly that.", flight.Detour)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -166,14 +167,7 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 			o.sayf("An authority can admit this flight as the reservation %s. Then file it again with the same --id.", found.Reservation)
 		}
 		for _, region := range found.ClosedRegions {
-			if found.ClosedPads == nil {
-				o.sayf("The region of %s is closed to it.", region)
-			} else {
-				o.sayf("Some of the region of %s is closed to it.", region)
-			}
-		}
-		for _, pad := range found.ClosedPads {
-			o.sayf("It enters the pad %s there, which 'airpact pads list' shows.", pad)
+			o.sayf("The region of %s is closed to it.", region)
 		}
 		if found.Alternative > 0 {
 			o.sayf("Alternative %d would be granted.", found.Alternative)
@@ -184,7 +178,6 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 		if found.ClearLowerM > 0 {
 			o.sayf("It is clear if it cruises %g m lower, and the ground allows.", found.ClearLowerM)
 		}
-		o.sayDetour("There is a way round, which 'fly' takes with --detour-up-to.", found.Detour)
 		switch delay := found.EarliestDelayS; {
 		case cleared && *delay == 0:
 			o.sayf("It is clear.")
@@ -192,7 +185,7 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 			o.sayf("It is clear after a delay of %v.", inSeconds(*delay))
 		case delay != nil:
 			o.sayf("The earliest clear departure is %v later. To take it: fly with --delay-up-to %v", inSeconds(*delay).Round(time.Millisecond), inSeconds(math.Ceil(*delay)))
-		case found.Detour == nil:
+		default:
 			o.sayf("No clear departure was found. Try another altitude, route or day.")
 		}
 	})
@@ -215,9 +208,9 @@ func conflictRows(found *client.Obstacles) [][]string {
 	return rows
 }
 
-func (o *operator) listFlights(ctx context.Context, filter client.FlightFilter) (client.FlightList, error) {
+func (o *operator) listFlights(ctx context.Context, live bool) (client.FlightList, error) {
 	flights := []client.Flight{}
-	for query := filter.Query(); ; {
+	for query := (url.Values{"live": {fmt.Sprint(live)}}); ; {
 		var page client.FlightList
 		err := o.client.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/flights?" + query.Encode()}, &page)
 		flights = append(flights, page.Flights...)

@@ -20,34 +20,27 @@ import (
 
 func historyCommand() *cobra.Command {
 	var (
-		o               operator
-		where           areaFlags
-		at, from, until time.Time
+		o     operator
+		where areaFlags
+		at    time.Time
 	)
 	cmd := &cobra.Command{
-		Use:   "history (--at TIME | --from TIME)",
-		Short: "List who held an area at a past time, with proof, or in a period",
-		Long:  "List what held an area at a past time. With --json, the answer carries the providers'\nsignatures, which 'history verify' checks. A period needs an observer's credential, or a provider's own.\n\n" + areaHelp,
+		Use:   "history --at TIME",
+		Short: "List who held an area at a past time, with proof",
+		Long:  "List what held an area at a past time. With --json, the answer carries the providers'\nsignatures, which 'history verify' checks.\n\n" + areaHelp,
 		Example: `  airpact history --at=-5m --near=-97.0,38.5
   airpact history --at 2027-03-02T14:05:00-06:00 --json > sky.json
-  airpact history --from=-1h --near=-97.0,38.5 --as provider
   airpact history verify --charter .airpact/corvid/first-charter.json sky.json`,
 		Args: cobra.NoArgs,
 	}
 	where.registerPlace(cmd, &o.heights)
 	cmd.Flags().Func("at", "the `TIME`: -10m or 2027-03-01T17:00:00Z", setMoment(&at))
-	periodFlags(cmd, &from, &until)
-	cmd.MarkFlagsOneRequired("at", "from")
-	cmd.MarkFlagsMutuallyExclusive("at", "from")
-	cmd.MarkFlagsMutuallyExclusive("at", "until")
+	requireFlags(cmd, "at")
 	cmd.AddCommand(historyVerifyCommand())
 	return o.mapCommand(cmd, func(ctx context.Context, _ []string) error {
 		areas, err := where.resolve(ctx, o.client)
 		if err != nil {
 			return err
-		}
-		if at.IsZero() {
-			return o.historyDuring(ctx, from, until, areas)
 		}
 		past := new(client.History)
 		for _, area := range areas {
@@ -61,7 +54,7 @@ func historyCommand() *cobra.Command {
 		}
 		slices.SortFunc(past.Holdings, func(a, b client.Holding) int { return int(a.Leaf - b.Leaf) })
 		past.Holdings = slices.CompactFunc(past.Holdings, func(a, b client.Holding) bool { return a.Leaf == b.Leaf })
-		return o.show(past, func(f *features) { f.addReservations(asReservations(past.Holdings)) }, func() {
+		return o.show(past, func(f *features) { f.addReservations(asReservations(past)) }, func() {
 			o.holdings(past)
 			if !past.Proved {
 				o.sayf("A majority of the present charter's providers have NOT signed this. It was signed under version %d.", past.Proof.CharterVersion)
@@ -70,19 +63,16 @@ func historyCommand() *cobra.Command {
 	})
 }
 
-func asReservations(holdings []client.Holding) (list []client.Reservation) {
-	for _, h := range holdings {
-		list = append(list, client.Reservation{
-			ID: h.ID, Kind: h.Kind, Provider: h.Provider, Priority: h.Priority, State: h.State, Volumes: h.Volumes,
-			Authority: h.Authority, Reason: h.Reason, Zone: h.Zone, Admits: h.Admits,
-		})
+func asReservations(past *client.History) (list []client.Reservation) {
+	for _, h := range past.Holdings {
+		list = append(list, client.Reservation{ID: h.ID, Kind: h.Kind, Provider: h.Provider, Priority: h.Priority, State: h.State, Volumes: h.Volumes})
 	}
 	return list
 }
 
 func (p *printer) holdings(past *client.History) {
 	if len(past.Holdings) > 0 {
-		p.reservations(asReservations(past.Holdings))
+		p.reservations(asReservations(past))
 	} else if len(past.Dropped) == 0 {
 		p.sayf("Nobody held that sky at %s.", utc(past.At))
 	}
@@ -119,7 +109,7 @@ func historyVerifyCommand() *cobra.Command {
 			p.sayf("It is NOT certified, which takes %d signers: a dishonest provider may have had these undone.", needed)
 		}
 		if len(past.Holdings) > 0 {
-			p.reservations(asReservations(past.Holdings))
+			p.reservations(asReservations(&past))
 		}
 		return nil
 	}

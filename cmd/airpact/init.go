@@ -21,7 +21,7 @@ import (
 
 func initCommand() *cobra.Command {
 	cmd := parentCommand("init", "Set up a pool across machines",
-		initProviderCommand(), initCharterCommand(), initJoinCommand(), initSecretsCommand(), initTestPoolCommand())
+		initProviderCommand(), initCharterCommand(), initJoinCommand(), initTestPoolCommand())
 	cmd.Long = `Set up a pool across machines. No provider's private key leaves that provider.
 
   1. Each provider runs 'init provider' and publishes the card.json that it makes.
@@ -96,7 +96,7 @@ func initProviderCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			region.Name = cmp.Or(region.Name, region.ID)
 			if regionFile != "" {
-				region.Polygon, region.MorePolygons, err = pool.ReadRegion(region.ID, regionFile)
+				region.Polygon, err = pool.ReadRegion(region.ID, regionFile)
 				if err != nil {
 					return err
 				}
@@ -131,7 +131,7 @@ func initProviderCommand() *cobra.Command {
 	memberDirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&region.ID, "id", "", "the provider's id")
 	cmd.Flags().StringVar(&region.Name, "name", "", "its name for people (default: the id)")
-	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygons, or with every provider's (default: no region)")
+	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygon, or with every provider's (default: no region)")
 	cmd.Flags().StringArrayVar(&nodes, "node", nil, "a node, as "+placeSyntax+" (repeat for each)")
 	cmd.Flags().StringVar(&formerDir, "secret-from", "", "after a lost key: the provider's old folder, or an old node's, so that its flights and credentials come back")
 	where.register(cmd)

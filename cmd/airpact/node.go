@@ -39,8 +39,6 @@ It takes a renewed certificate by itself, and ignores SIGHUP.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
-	flags.StringVar(&options.Settings, "settings", "", "a folder with the node's keys and settings, which it only reads; --dir then has only what it writes")
-	flags.StringVar(&options.Override, "override", "", `a JSON object whose fields replace those of node.json, such as {"retention_days": 60}`)
 	flags.StringVar(&levelName, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&options.PprofAddr, "pprof", "", "serve Go's profiles at this loopback address")
 	flags.BoolVar(&options.TrustDisk, "trust-disk", false,

@@ -10,7 +10,6 @@ import (
 	"math"
 	"net/http"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,27 +52,18 @@ func setMoment(into *time.Time) func(string) error {
 
 func (f *areaFlags) register(cmd *cobra.Command, heights *heightFlags) {
 	f.registerPlace(cmd, heights)
-	f.registerTimes(cmd)
-}
-
-func (f *areaFlags) registerTimes(cmd *cobra.Command) {
 	cmd.Flags().Func("from", "the first `TIME`: now, +10m or 2027-03-01T17:00:00Z", setMoment(&f.area.Start))
 	cmd.Flags().Func("until", "the last `TIME`", setMoment(&f.area.End))
 }
 
-func (f *areaFlags) registerOutline(cmd *cobra.Command) {
+func (f *areaFlags) registerPlace(cmd *cobra.Command, heights *heightFlags) {
 	flags := cmd.Flags()
 	flags.Func("near", "the centre of a circle: `LNG,LAT`", setNumbers(&f.near, 2))
 	flags.Func("radius", "its radius in `metres` (default 1000)", setNumber(&f.radiusM))
 	flags.Func("bbox", "a box: `WEST,SOUTH,EAST,NORTH`", setNumbers(&f.bbox, 4))
-	cmd.MarkFlagsMutuallyExclusive("near", "bbox")
-}
-
-func (f *areaFlags) registerPlace(cmd *cobra.Command, heights *heightFlags) {
-	f.registerOutline(cmd)
-	flags := cmd.Flags()
 	flags.Func("floor", "the lowest altitude, in `metres`", setNumber(&f.area.FloorM))
 	flags.Func("ceiling", "the highest altitude, in `metres`", setNumber(&f.area.CeilingM))
+	cmd.MarkFlagsMutuallyExclusive("near", "bbox")
 	f.heights = heights
 	heights.register(cmd)
 }
@@ -121,38 +111,36 @@ func boxOf(sides []float64) ([]box, error) {
 	return []box{b}, nil
 }
 
-// poolBoxes returns one box round all the regions if that fits in one area, and otherwise one round each group of polygons that lie together.
+// poolBoxes returns one box round all the regions if that fits in one area, and otherwise one round each.
 func poolBoxes(ctx context.Context, c *client.Client) (each []box, _ error) {
 	var pact charter.Charter
 	if err := c.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"}, &pact); err != nil {
 		return nil, err
 	}
 	var all geo.Box
-	var groups []geo.Box
-	for _, p := range pact.Outlines() {
-		area, err := geo.NewArea(geo.Volume{Polygon: p.Polygon, CeilingM: 1, Start: geo.Always, End: geo.Forever})
+	for _, p := range pact.Providers {
+		region := geo.Volume{CeilingM: 1, Start: geo.Always, End: geo.Forever}
+		for _, at := range p.Region {
+			region.Polygon = append(region.Polygon, geo.LngLat{Lng: at[0], Lat: at[1]})
+		}
+		if region.Polygon == nil {
+			continue
+		}
+		area, err := geo.NewArea(region)
 		if err != nil {
 			return nil, fmt.Errorf("the region of %s: %w", p.ID, err)
 		}
 		around := area.Box(0).Grown(poolMarginM)
-		if groups == nil {
+		if each == nil {
 			all = around
 		}
-		all = all.Union(around)
-		if k := slices.IndexFunc(groups, around.Meets); k >= 0 {
-			groups[k] = groups[k].Union(around)
-		} else {
-			groups = append(groups, around)
-		}
+		all, each = all.Union(around), append(each, inDegrees(around))
 	}
-	if groups == nil {
+	if each == nil {
 		return nil, errors.New("the pool has no regions, so give --near or --bbox")
 	}
 	if whole := inDegrees(all).pieces(); len(whole) == 1 {
 		return whole, nil
-	}
-	for _, group := range groups {
-		each = append(each, inDegrees(group))
 	}
 	return each, nil
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -76,8 +75,7 @@ func (p *printer) sayf(format string, args ...any) {
 }
 
 func (p *printer) table(rows [][]string) {
-	out := bufio.NewWriter(p.out) // A tabwriter writes each cell and each padding by itself.
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(p.out, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		for i := range row {
 			row[i] = plain(row[i])
@@ -85,7 +83,6 @@ func (p *printer) table(rows [][]string) {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	_ = table.Flush()
-	_ = out.Flush()
 }
 
 // json prints a value on one line.

@@ -128,9 +128,6 @@ func (o *operator) showOwnership(owned *client.Ownership, err error) error {
 			o.sayf("The book has lost this flight's name and operator.")
 		}
 		o.table([][]string{{"Operator", owned.Operator}, {"Flight", f.ID}, {"State", f.State}, {"Reservation", f.Reservation}, {"Token", f.Token}})
-		if f.Priority > 0 {
-			o.sayf("Its reason for priority %d is %q.", f.Priority, f.PriorityReason)
-		}
 	})
 }
 

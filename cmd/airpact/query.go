@@ -154,9 +154,6 @@ func (o *operator) showEvent(event client.Event) error {
 			text = fmt.Sprintf("flight   %s is no longer known to your provider", f.ID)
 		} else if f != nil {
 			text = fmt.Sprintf("flight   %s is %s, with %s  %s", f.ID, f.State, f.Custodian, flagReasons(f.Flags, f.HandoffOverdue))
-			if f.WayOut != nil {
-				text += "  way out " + wayOutWords(f.ID, f.WayOut)
-			}
 		} else if event.Type == client.EventUnsubscribed {
 			text = "unsubscribed  the watch's subscription has expired or was deleted, so changes there no longer show; start it again"
 		}

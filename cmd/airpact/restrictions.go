@@ -36,9 +36,9 @@ func openFloorM(from *client.Datum) float64 {
 
 func restrictionsCommand() *cobra.Command {
 	cmd := parentCommand("restrictions", "Close airspace as an authority, admit flights, and import geozones",
-		listRestrictionsCommand(), publishCommand(), admitCommand(), insideCommand(), importCommand(), liftCommand())
-	cmd.Long = `Close airspace as an authority, admit flights, and import geozones. Each command but 'list' needs an
-authority's credential, or its provider's own, which is the default.`
+		publishCommand(), admitCommand(), importCommand(), liftCommand())
+	cmd.Long = `Close airspace as an authority, admit flights, and import geozones. Each command needs an
+authority's credential, or its provider's own, which is the default. 'airpact query' lists restrictions.`
 	return cmd
 }
 

@@ -127,11 +127,7 @@ func (o *operator) showNodes(reports []nodeReport) {
 		} else if waiting := cmp.Or(s.Index.Waiting, s.Book.Waiting); waiting != "" {
 			state += ", but waiting for " + waiting
 		}
-		inIndex, inBook := roleIn(s.Index, s.Node), roleIn(s.Book, s.Node)
-		if s.Observer {
-			inIndex, inBook = "observer", "-"
-		}
-		rows = append(rows, []string{r.Name, r.URL, inIndex, strconv.FormatUint(s.Index.Applied, 10), inBook, s.Version, state})
+		rows = append(rows, []string{r.Name, r.URL, roleIn(s.Index, s.Node), strconv.FormatUint(s.Index.Applied, 10), roleIn(s.Book, s.Node), s.Version, state})
 	}
 	o.table(rows)
 	for _, r := range reports {

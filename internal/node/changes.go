@@ -119,10 +119,10 @@ func (n *node) serveChanges() {
 }
 
 // askChanges takes an answer under any key, since the peer's may be among the changes.
-func askChanges(ctx context.Context, m *mesh.Mesh, peer string, base *charter.Charter) trail {
+func (n *node) askChanges(ctx context.Context, peer string, base *charter.Charter) trail {
 	ctx, cancel := context.WithTimeout(ctx, changesTimeout(base))
 	defer cancel()
-	conn, err := m.Network(mesh.Charter).DialAnyKey(ctx, peer)
+	conn, err := n.mesh.Network(mesh.Charter).DialAnyKey(ctx, peer)
 	if err != nil {
 		return nil
 	}

@@ -12,7 +12,6 @@
 // # Invariants
 //
 //   - One process at a time runs a folder. folder.go names what is in it.
-//   - Settings that are given apart from the folder are only read, and no node runs while they ask for a founding (given.go).
 //   - An empty data folder founds nothing, since it may have lost a log (founding.go).
 //   - A node takes part only under the key that its charter lists (keys.go).
 //   - A node that waits for its disk or its key says so, and proposes nothing (full.go, renewal.go).

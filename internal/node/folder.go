@@ -19,7 +19,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/base/outlines"
-	"github.com/airpact/airpact/internal/provider/shipping"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/serve/console"
@@ -56,11 +55,6 @@ type Config struct {
 	// node's folder. Without them ListenAPI must be on loopback.
 	TLSCert string `json:"tls_cert,omitempty"`
 	TLSKey  string `json:"tls_key,omitempty"`
-	// PublicURL is the address of a load balancer in front of the provider's nodes. The standard's
-	// API then gives it in place of this node's own, and takes tokens for its host.
-	PublicURL string `json:"public_url,omitempty"`
-	// IdleTimeoutS is how long a client's idle connection stays open; by default 65 minutes.
-	IdleTimeoutS int `json:"idle_timeout_s,omitempty"`
 	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
 	// RetentionDays is how long closed flights' records are kept; by default 30.
@@ -78,9 +72,6 @@ type Config struct {
 	// because that server learns where dispatchers look. Set it to one that you trust, or to a file
 	// of tiles. It gains only a background, which was not measured. See journal/console-dispatch.md.
 	StreetMap *console.Streets `json:"street_map,omitempty"`
-	// Backup names a store to which the node ships its book, so that a restore loses at most 10 s. It is off
-	// because only the provider can name a store and a key. Set it at every node. See journal/shipped-backups.md.
-	Backup *shipping.Settings `json:"backup,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`
@@ -117,16 +108,12 @@ func ReadJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := decodeJSON(data, v); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(decoder.Decode(v), outlines.Check(data)); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil
-}
-
-func decodeJSON(data []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return cmp.Or(decoder.Decode(v), outlines.Check(data))
 }
 
 // WriteJSON replaces a file atomically with one that only its owner may read.
@@ -217,15 +204,6 @@ func (c Charters) Write(dir string) error {
 // dir is current.
 func RemoveMarks(dir string) error {
 	return errors.Join(disk.RemoveMark(filepath.Join(dir, IndexDir)), disk.RemoveMark(filepath.Join(dir, BookDir)))
-}
-
-// sweepMarks removes the marks of nodes whose folders have gone. A folder that has only
-// lost its data keeps its marks, since they show an old copy for what it is.
-func sweepMarks() {
-	disk.SweepMarks(func(log string) bool {
-		_, err := os.Stat(filepath.Dir(filepath.Dir(log)))
-		return errors.Is(err, os.ErrNotExist)
-	})
 }
 
 func (n *node) path(name string) string { return within(n.options.Dir, name) }

@@ -30,10 +30,6 @@ func WriteGenesis(dir string, charters Charters) error {
 	if err != nil {
 		return err
 	}
-	return writeGenesis(dir, config, charters)
-}
-
-func writeGenesis(dir string, config *Config, charters Charters) error {
 	if charters.Present.Version == charters.First.Version {
 		if err := replica.Found(filepath.Join(dir, IndexDir), IndexGroup(charters.First.Pool), IndexRoster(charters.First)); err != nil {
 			return err

@@ -21,7 +21,6 @@ func NewIndexMachine(first *charter.Charter, provider string) (*registry.Machine
 	if err != nil {
 		return nil, err
 	}
-	x.Serve(provider)
 	return registry.New(x, provider), nil
 }
 

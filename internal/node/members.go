@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -159,10 +160,10 @@ func (n *node) followCharter(ctx context.Context) {
 // readSavedCharter notices a charter that an administrator put in the folder: a
 // node whose key was replaced can be cut off before the log has told it so.
 func (n *node) readSavedCharter() {
-	if _, err := os.Stat(n.options.given(KeyFile + NextSuffix)); err != nil {
+	if _, err := os.Stat(filepath.Join(n.options.Dir, KeyFile+NextSuffix)); err != nil {
 		return
 	}
-	c, err := ReadCharter(n.options.given(CharterFile))
+	c, err := ReadCharter(filepath.Join(n.options.Dir, CharterFile))
 	if err == nil && c.Pool == n.charters.First.Pool && c.Version > n.charters.Present.Version {
 		n.adopt(c)
 		n.indexLog.SetSaved(IndexRoster(c))
@@ -215,7 +216,7 @@ func (n *node) connect() {
 		}
 	}
 	n.peers = peers
-	n.mesh.SetPeers(slices.Concat(peers, observerPeers(n.charters.Present)), c.RoundTrip())
+	n.mesh.SetPeers(peers, c.RoundTrip())
 }
 
 // mayVote reports whether a node holds a seat, or could yet claim one in the book.

@@ -27,11 +27,9 @@ import (
 
 // identify reads the charters, and the key that they list for this node.
 func (n *node) identify() (err error) {
-	if err = n.options.takeCharters(); err == nil {
-		n.charters, err = ReadCharters(n.options.Dir)
-	}
+	n.charters, err = ReadCharters(n.options.Dir)
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Settings)
+		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Dir)
 	} else if err != nil {
 		return err
 	}
@@ -49,7 +47,7 @@ func (n *node) identify() (err error) {
 	if blamed := n.options.Blame; blamed != "" && n.charters.Present.Provider(blamed) == nil {
 		return fmt.Errorf("--blame: the charter lists no provider %q", blamed)
 	}
-	if n.key, err = listedKey(n.options.given(KeyFile), listed.Key, n.options.readOnly()); err != nil {
+	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
 		return err
 	}
 	return durable.MkdirAll(n.path(DataDir), 0o700)

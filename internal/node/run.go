@@ -43,16 +43,12 @@ var errNewKey = errors.New("the charter lists a new key for this node")
 
 // Options are a node's settings for one run.
 type Options struct {
-	// Dir is the node's folder, and the only place on disk that it writes.
-	Dir string
-	// Settings is where its keys and settings are; by default Dir. If that is another folder, the node only reads it.
-	Settings string
-	// Override, if set, is a JSON object whose fields replace those of node.json.
-	Override string
-	Logger   *slog.Logger
+	Dir    string
+	Logger *slog.Logger
 	// TrustDisk, AcceptLoss and Blame are an administrator's decisions. Each ends a wait that has
 	// no end otherwise, so there is no gain to measure. Each is off because, if it is wrong, it
-	// loses acknowledged reservations. Set one for a single start, when a page of docs/runbooks says to.
+	// loses acknowledged reservations. Set one for a single start, when docs/recovery.md or
+	// docs/trust.md says to.
 	//
 	// TrustDisk says that the disk has lost nothing. See journal/safe-return.md.
 	TrustDisk bool
@@ -124,14 +120,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
 		return err
 	}
-	if options.Settings, err = filepath.Abs(cmp.Or(options.Settings, options.Dir)); err != nil {
-		return err
-	}
-	config, err := options.readConfig()
+	config, err := ReadConfig(options.Dir)
 	if err != nil {
-		return err
-	}
-	if err := config.checkBalancer(); err != nil {
 		return err
 	}
 	unlock, err := Lock(filepath.Join(options.Dir, lockFile))
@@ -139,8 +129,6 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer unlock()
-	go sweepMarks()
-	defer sweepMarks()
 	if options.PprofAddr != "" {
 		stop, err := servePprof(options.PprofAddr)
 		if err != nil {
@@ -166,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer stopTraces()
 	var certificate *servedCertificate
 	if config.TLSCert != "" {
-		certificate = &servedCertificate{certFile: options.given(config.TLSCert), keyFile: options.given(config.TLSKey)}
+		certificate = &servedCertificate{certFile: within(options.Dir, config.TLSCert), keyFile: within(options.Dir, config.TLSKey)}
 		if _, err := certificate.read(); err != nil {
 			return err
 		}
@@ -178,7 +166,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1),
 		}
 		switch err := n.live(ctx); {
-		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain), errors.Is(err, errFounded):
+		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
 			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
 			diskFailed = errors.Is(err, errRoomAgain)
@@ -214,9 +202,6 @@ func (n *node) live(ctx context.Context) error {
 func (n *node) work(ctx context.Context) error {
 	ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
-	if n.options.asksForFounding() {
-		return n.awaitFounding(ctx)
-	}
 	if err := n.identify(); err != nil {
 		return err
 	}
@@ -235,7 +220,6 @@ func (n *node) work(ctx context.Context) error {
 	}
 	defer listener.Close()
 	n.serveChanges()
-	n.mesh.Network(mesh.Observers).Listen(nil, nil, n.indexLog.ServeObserver)
 	n.background(n.heedNotices(n.charters.Present))
 	n.background(n.noteFreshCharter)
 	n.background(func(ctx context.Context) { n.witness.Serve(ctx, n.indexLog, n.bookLog) })

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,30 +23,25 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	if n.certificate != nil {
 		n.certificate.measure(metrics)
 	}
-	metrics.MustRegister(vitals.Troubles(n.index, n.provider.News))
-	if err := n.shipBackups(metrics); err != nil {
-		return err
-	}
-	load := vitals.Load{Leads: func() bool { return n.indexLog.Status().IsLeader }}
+	var load vitals.Load
 	n.background(load.Run)
-	terrain, err := n.config.terrain(n.options.Settings)
+	terrain, err := n.config.terrain(n.options.Dir)
 	if err != nil {
 		return err
 	}
 	routes := api.New(api.Config{
-		Upgrade: n.describeUpgrade, Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last, IdleTimeout: time.Duration(n.config.IdleTimeoutS) * time.Second,
-		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past, Flown: n.keepFlown(),
-		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Spare: load.Spare, Collecting: collecting.Load, Registry: metrics, Logger: n.log,
+		Upgrade: n.describeUpgrade, Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
+		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
+		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 			IsCertified: n.indexLog.IsCertified, AwaitCertified: n.indexLog.AwaitCertified,
 		}),
 	})
-	routes.Scheduler().YieldTo(n.indexLog.Lag)
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err
 	}
-	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, History: n.past, Streets: n.config.StreetMap, Path: n.options.given}); err != nil {
+	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, History: n.past, Streets: n.config.StreetMap, Path: n.path}); err != nil {
 		return err
 	}
 	server := routes.Web(secure)
@@ -62,18 +56,14 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	return nil
 }
 
-func (n *node) listenAPI() (net.Listener, *tls.Config, error) {
-	return listenAPI(n.config.ListenAPI, n.certificate)
-}
-
 // listenAPI returns a nil configuration for plain HTTP.
-func listenAPI(addr string, certificate *servedCertificate) (listener net.Listener, secure *tls.Config, err error) {
-	if certificate != nil {
-		secure = certificate.config()
-	} else if host, _, _ := net.SplitHostPort(addr); !IsLoopback(host) {
-		return nil, nil, fmt.Errorf("listen_api %q is not on loopback, so it needs tls_cert and tls_key", addr)
+func (n *node) listenAPI() (listener net.Listener, secure *tls.Config, err error) {
+	if n.certificate != nil {
+		secure = n.certificate.config()
+	} else if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
+		return nil, nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
 	}
-	listener, err = listen("the API", addr)
+	listener, err = listen("the API", n.config.ListenAPI)
 	return listener, secure, err
 }
 

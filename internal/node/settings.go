@@ -27,7 +27,12 @@ func (b checkedBook) Status() replica.Status {
 // saveCredential replaces a rotated credential in node.json by its successor's
 // hash, so that the old one stays dead even if every copy of the book is lost.
 func (n *node) saveCredential(role, hash string) {
-	if err := n.options.saveRotation(role, hash); err != nil {
+	config, err := ReadConfig(n.options.Dir)
+	if err == nil {
+		*config.Credentials.ByRole()[role] = hash
+		err = config.Write(n.options.Dir)
+	}
+	if err != nil {
 		n.log.Warn("cannot remove a rotated credential from "+ConfigFile+"; it no longer works all the same", "role", role, "error", err)
 		return
 	}

@@ -5,23 +5,20 @@ import (
 
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/serve/api"
-	"github.com/airpact/airpact/internal/serve/f3411"
 	"github.com/airpact/airpact/internal/serve/f3548"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
-// serveStandard adds the ASTM F3548 and F3411 APIs to routes.
+// serveStandard adds the ASTM F3548 API to routes.
 func (n *node) serveStandard(routes *api.Server, metrics prometheus.Registerer) error {
-	tokens, err := token.ReadSource(n.config.Provider, n.options.given(token.ServerFile), n.options.given(token.KeyFile))
+	tokens, err := token.ReadSource(n.config.Provider, n.path(token.ServerFile), n.path(token.KeyFile))
 	if err != nil {
 		return err
 	}
-	dss := f3548.New(f3548.Config{
+	n.background(f3548.New(f3548.Config{
 		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Registry: n.registry, Log: n.indexLog,
-		Proposer: n.provider.Proposer(), Subjects: n.provider.Usage, Undos: n.indexLog.Undos, PublicURL: n.config.PublicURL,
+		Proposer: n.provider.Proposer(), Subjects: n.provider.Usage, Undos: n.indexLog.Undos,
 		Network: n.mesh.Network(mesh.Standard), Notifies: f3548.Leads(n.bookLog), Tokens: tokens, Now: n.now, Metrics: metrics, Logger: n.log,
-	}, routes)
-	f3411.Mount(dss)
-	n.background(dss.Run)
+	}, routes).Run)
 	return nil
 }

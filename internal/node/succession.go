@@ -52,7 +52,7 @@ func WriteSuccession(dir string, successor *charter.Charter, oldProviderKey ed25
 
 func errSucceeded(by []string) error {
 	return fmt.Errorf("this node's pool has been left for a successor by %s, so it must not run again: "+
-		"see docs/runbooks/lost-majority.md", strings.Join(by, " and "))
+		"see 'A lost majority' in docs/recovery.md", strings.Join(by, " and "))
 }
 
 // readSuccession returns the notice that this node shows, if any, or an error if it has been given notice.

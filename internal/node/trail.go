@@ -39,23 +39,16 @@ func (t trail) recall(c *charter.Charter) *charter.Charter {
 
 // usable shortens t to end in a charter under which this node can run, and that
 // gives no one rival's word more weight than base does, as a pool of two would.
-func (t trail) usable(base *charter.Charter, canRun func(*charter.Charter) bool) trail {
+func (t trail) usable(base *charter.Charter, provider, name string, key ed25519.PublicKey) trail {
 	for ; len(t) > 0; t = t[:len(t)-1] {
 		c := t.last()
+		listed, p := c.Node(name)
 		sameProviders := slices.EqualFunc(c.Providers, base.Providers, func(a, b charter.Provider) bool { return a.ID == b.ID })
-		if canRun(c) && (len(c.Providers) > 2 || sameProviders) {
+		if listed != nil && p.ID == provider && listed.Key.Equal(key) && (len(c.Providers) > 2 || sameProviders) {
 			break
 		}
 	}
 	return t
-}
-
-// lists returns whether a charter has a node of a provider's under a key.
-func lists(provider, name string, key ed25519.PublicKey) func(*charter.Charter) bool {
-	return func(c *charter.Charter) bool {
-		listed, p := c.Node(name)
-		return listed != nil && p.ID == provider && listed.Key.Equal(key)
-	}
 }
 
 // next picks the trail to try after t, among peers' answers. It passes over those that are only a
@@ -78,18 +71,14 @@ type survey struct {
 	answers []trail
 }
 
+// survey asks a random node of each provider that contacts lists.
 func (n *node) survey(ctx context.Context, base, contacts *charter.Charter) survey {
-	return surveyPeers(ctx, n.mesh, base, contacts, lists(n.config.Provider, n.config.Name, n.key.Public().(ed25519.PublicKey)))
-}
-
-// surveyPeers asks a random node of each provider that contacts lists.
-func surveyPeers(ctx context.Context, m *mesh.Mesh, base, contacts *charter.Charter, canRun func(*charter.Charter) bool) survey {
 	s := survey{base, make([]trail, len(contacts.Providers))}
 	var asking sync.WaitGroup
 	for i, p := range contacts.Providers {
 		asking.Go(func() {
-			answer := askChanges(ctx, m, p.Nodes[rand.IntN(len(p.Nodes))].Name, base)
-			s.answers[i] = answer.usable(base, canRun)
+			answer := n.askChanges(ctx, p.Nodes[rand.IntN(len(p.Nodes))].Name, base)
+			s.answers[i] = answer.usable(base, n.config.Provider, n.config.Name, n.key.Public().(ed25519.PublicKey))
 		})
 	}
 	asking.Wait()

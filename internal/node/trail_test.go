@@ -110,10 +110,10 @@ func TestATrailStopsBeforeAPoolOfTwoOrTheLossOfTheNodesKey(t *testing.T) {
 	first := founded(t)
 	three := without(t, first, "d")
 	two := without(t, three, "c")
-	require.Equal(t, trail{three}, trail{three, two}.usable(first, lists("a", "a1", publicOf("a1"))))
-	require.Equal(t, trail{three}, trail{three, rotated(t, three, "a", "new")}.usable(first, lists("a", "a1", publicOf("a1"))))
-	require.Empty(t, trail{three}.usable(first, lists("d", "d1", publicOf("d1"))))
-	require.Len(t, trail{rotated(t, two, "b", "new")}.usable(two, lists("a", "a1", publicOf("a1"))), 1)
+	require.Equal(t, trail{three}, trail{three, two}.usable(first, "a", "a1", publicOf("a1")))
+	require.Equal(t, trail{three}, trail{three, rotated(t, three, "a", "new")}.usable(first, "a", "a1", publicOf("a1")))
+	require.Empty(t, trail{three}.usable(first, "d", "d1", publicOf("d1")))
+	require.Len(t, trail{rotated(t, two, "b", "new")}.usable(two, "a", "a1", publicOf("a1")), 1)
 }
 
 // relisted gives a provider nodes of these names, each with the key of its name.
@@ -133,8 +133,8 @@ func TestATrailCannotGiveARetiredNodeToARival(t *testing.T) {
 	first := founded(t)
 	for _, retired := range []*charter.Charter{relisted(t, first, "a", "a2"), without(t, first, "a")} {
 		adopted := relisted(t, retired, "d", "d1", "a1")
-		require.Empty(t, trail{retired, adopted}.usable(first, lists("a", "a1", publicOf("a1"))))
-		require.Empty(t, trail{adopted}.usable(retired, lists("a", "a1", publicOf("a1"))))
+		require.Empty(t, trail{retired, adopted}.usable(first, "a", "a1", publicOf("a1")))
+		require.Empty(t, trail{adopted}.usable(retired, "a", "a1", publicOf("a1")))
 	}
 }
 

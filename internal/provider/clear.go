@@ -7,11 +7,9 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/secret"
-	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -24,25 +22,17 @@ type Request struct {
 	Plan *geo.Plan
 	// Alternatives are a flight's other plans, in order of preference.
 	Alternatives []*geo.Plan
-	// Routes are those from which the plans were made. The book keeps them.
-	Routes records.Routes
 	// AtHeight, if set, returns Plan with its cruise so much higher, or nil. It is for a refusal's advice.
 	AtHeight func(byM float64) *geo.Plan
 	Priority int
 	// WindowUS is the longest acceptable delay.
 	WindowUS int64
-	// Details is a flight's private JSON object. A change that has none keeps the flight's. See AddPriorityReason.
+	// Details is a flight's private JSON object. A change that has none keeps the flight's.
 	Details []byte
 	// IfMatch is the token of the version to replace, or "" for something new.
 	IfMatch string
 	// Key is a raw commit's tokens. A flight's key is taken from the index.
 	Key []string
-	// Detour, if set, asks for a way round for the first of Routes, should every plan be refused.
-	Detour *detour.Ask
-	// detourOf is set if this request files a detour in another's place.
-	detourOf *detouring
-	// mayReplace, if set, is asked before each attempt that would replace a version. If it says no, the outcome is unknown.
-	mayReplace func(*index.Entry) bool
 }
 
 // Offer adds a plan, after those that the request has.
@@ -52,14 +42,6 @@ func (r *Request) Offer(plan *geo.Plan) {
 	} else {
 		r.Alternatives = append(r.Alternatives, plan)
 	}
-}
-
-// OfferRoute adds the plans of a route, which has one for each of its cruising heights.
-func (r *Request) OfferRoute(route *client.Route, plans ...*geo.Plan) {
-	for _, plan := range plans {
-		r.Offer(plan)
-	}
-	r.Routes = append(r.Routes, records.Offered{First: 1 + len(r.Alternatives) - len(plans), Plans: len(plans), Route: route})
 }
 
 // CheckSize refuses more alternatives than a commit can carry.
@@ -80,7 +62,6 @@ func (r *Request) commit() *index.Commit {
 }
 
 func (r *Request) check(c Caller) error {
-	details, _ := cutReason(r.Details)
 	switch {
 	case r.Priority < 0:
 		return invalid("priority", "must not be negative")
@@ -88,8 +69,8 @@ func (r *Request) check(c Caller) error {
 		return invalid("delay_up_to_s", "must be between 0 and %d", index.MaxWindow/1e6)
 	case len(r.Key) > index.MaxKey:
 		return invalid("key", "has %d tokens; the limit is %d", len(r.Key), index.MaxKey)
-	case len(details) > MaxDetailsBytes:
-		e := invalid("details", "has %d bytes; the limit is %d", len(details), MaxDetailsBytes)
+	case len(r.Details) > MaxDetailsBytes:
+		e := invalid("details", "has %d bytes; the limit is %d", len(r.Details), MaxDetailsBytes)
 		e.Status, e.Code = http.StatusRequestEntityTooLarge, "too_large"
 		return e
 	case r.Priority > c.MaxPriority:
@@ -111,14 +92,11 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return nil, false, err
 	}
-	if r.Detour != nil {
-		return newDetouring(p, c, flight, id, r).file(ctx)
-	}
 	t, err := p.beginTelling(ctx, id)
 	if err == nil {
 		err = t.refuseLost()
 	}
-	asked, keepsDetails := r, r.keepsDetails()
+	keepsDetails := r.IfMatch != "" && len(r.Details) == 0
 	if err == nil && keepsDetails {
 		r, err = p.keepingDetails(ctx, id, *r)
 	}
@@ -127,10 +105,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}}, commit: *r.commit(), replaces: r.IfMatch != ""}
 	a.commit.ID, a.commit.Source, a.commit.IfMatch = id, index.FromFlight, ifMatch(r.IfMatch)
-	a.mayReplace = r.mayReplace
 	a.setRequest(r)
 	if keepsDetails && r.IfMatch == "*" {
-		a.ofAnyVersion = asked
+		a.ofAnyVersion = r
 	}
 	refuse := func(err error) (*Flight, bool, error) {
 		err = p.unlessClosed(ctx, id, err)
@@ -156,7 +133,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return refuse(err)
 	}
 	v, err := a.verdict(ctx)
-	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, a.privateBytes)
+	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, len(r.Details))
 	if err != nil {
 		return nil, false, err
 	}
@@ -179,9 +156,8 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 // keepingDetails returns a change with the details of the version that it replaces.
 // A repeat finds the same in the version that its first try made, so it has the same fingerprint.
 func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (*Request, error) {
-	given := r.Details
 	look := func() (settled bool, err error) {
-		r.Details = given
+		r.Details = nil
 		e := p.index.Get(id)
 		if e == nil {
 			return false, nil
@@ -192,7 +168,7 @@ func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (
 		} else if record == nil {
 			return false, nil
 		}
-		r.Details = orKept(given, record.Details)
+		r.Details = record.Details
 		return e.Token == ifMatch(r.IfMatch), nil
 	}
 	if settled, err := look(); settled || err != nil {
@@ -228,17 +204,10 @@ type filing struct {
 	record records.Record
 	commit index.Commit
 	saving *book.Pending // the latest attempt's draft, unless that is known to be saved
-	// privateBytes is the size of the details and the routes in that draft.
-	privateBytes int
-	// hasNoRoute says that the fingerprint covers none.
-	hasNoRoute bool
 	// replaces says that the request is a change.
 	replaces bool
-	// isDetour says that only the draft knows the route, so that it must be saved before it is proposed.
-	isDetour bool
 	// ofAnyVersion is the request, if it keeps the details of whichever version it replaces.
 	ofAnyVersion *Request
-	mayReplace   func(*index.Entry) bool // the request's
 	// keyIsCostly says that the search for its key has run out of time.
 	keyIsCostly bool
 }
@@ -253,9 +222,6 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		if err := a.retakeDetails(ctx); err != nil {
 			return nil, err
 		}
-		if a.isHeldBack() {
-			return nil, unknownOutcome()
-		}
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
@@ -264,15 +230,6 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		}
 		return &a.commit, nil
 	}, isTemporaryOrMissed)
-}
-
-// isHeldBack must follow the taking of the attempt's basis, since the fence then lets the attempt replace no later version.
-func (a *filing) isHeldBack() bool {
-	if a.mayReplace == nil {
-		return false
-	}
-	e := a.p.index.Get(a.commit.ID)
-	return e != nil && !a.commit.Repeats(e) && !a.mayReplace(e)
 }
 
 // retakeDetails is for a change that names no version. A colleague may change the details while it is on
@@ -297,14 +254,10 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 		return err
 	}
 	commit.Basis, commit.ArchivedThrough = basis, watermark
-	if a.hasNoRoute {
-		a.record.Routes = a.keptRoute().Encode()
-	}
 	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
 	txn.Urgent = commit.Priority > 0
-	a.privateBytes = len(txn.Puts[0].Value) - len(a.record.Operator) - len(a.record.Flight) - 2
 	a.saving, err = p.book.Submit(txn)
-	if err == nil && (a.isDetour || a.changesDetails()) {
+	if err == nil && a.changesDetails() {
 		err, a.saving = a.saving.Wait(ctx), nil
 	}
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"encoding/json"
 	"errors"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -27,8 +27,8 @@ type declaredNote struct {
 	Declared   uint64 `json:"declared"`
 	DeclaredIn uint64 `json:"declared_in,omitzero"`
 	// Basis names the branch that had it, or is 0 once it is certified. It shows a loss that a later declaration on another branch would hide.
-	Basis  branch.Basis `json:"basis"`
-	Undone bool         `json:"undone,omitzero"`
+	Basis  attempts.Basis `json:"basis"`
+	Undone bool           `json:"undone,omitzero"`
 	// stored is the note as it was read.
 	stored []byte
 }
@@ -60,21 +60,20 @@ func (p *Provider) putDeclared(ctx context.Context, note declaredNote, e *index.
 // tellDeclared comes before a custodian is answered that its declaration has made e. It lifts any flag.
 func (p *Provider) tellDeclared(ctx context.Context, lineage Lineage, e *index.Entry) error {
 	for {
-		certified, basis := p.certified(e), branch.At(p.log, p.index.Seq())
+		certified, basis := p.certified(e), attempts.BasisAt(p.log, p.index.Seq())
 		notes, err := p.declaredNotes(declaredName(e.ID))
 		if err != nil || lineage.ended() {
 			return unknownOutcome()
 		}
 		note := declaredNote{Flight: e.ID, Declared: e.Declared, DeclaredIn: e.DeclaredIn}
 		if !certified {
-			note.Basis = cmp.Or(basis, branch.Unknown)
+			note.Basis = cmp.Or(basis, unknownBranch)
 		}
 		if len(notes) == 0 && certified {
 			return nil
 		} else if len(notes) > 0 {
 			was, present := notes[0], p.index.Get(e.ID)
-			isLater := !was.Undone && was.Declared >= e.Declared
-			if isLater && present != nil && present.Declared >= was.Declared {
+			if !was.Undone && was.Declared >= e.Declared && present != nil && present.Declared >= was.Declared {
 				return nil // A later declaration has overtaken this one.
 			}
 			note.stored = was.stored
@@ -136,7 +135,7 @@ func (h Lineage) lacking(note declaredNote) *index.Entry {
 	if !flying(e) {
 		return nil
 	}
-	if e.Declared < note.Declared || h.mayBeUndone(&h.p.reviewer.custodyProofs, declaration{note.Basis, note.Declared, note.DeclaredIn}, e) {
+	if e.Declared < note.Declared || h.p.reviewer.custodyProofs.mayBeUndone(h, declaration{note.Basis, note.Declared, note.DeclaredIn}, e) {
 		return e
 	}
 	return nil

@@ -92,19 +92,13 @@ func (p *Provider) order(ctx context.Context, class replica.Class, build func(ba
 
 // isTemporary reports whether a verdict says only "not this attempt".
 func isTemporary(v *index.Verdict) bool {
-	switch v.Outcome {
-	case index.Superseded, index.Deferred, index.Behind, index.TooFast:
-		return true
-	default:
-		return false
-	}
+	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
 }
 
 // isTemporaryOrMissed also counts a refusal for nothing but missed tokens. This node took a
 // flight's key from its own copy of the index, so it is for this node to take it again.
 func isTemporaryOrMissed(v *index.Verdict) bool {
-	blocked := len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull
-	return isTemporary(v) || v.Outcome == index.Refused && !blocked
+	return isTemporary(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
 }
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.

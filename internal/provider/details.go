@@ -21,26 +21,14 @@ func (p *Provider) recordOf(e *index.Entry) (*records.Record, error) {
 	return p.records.With(e.ID, func(details []byte) bool { return p.secret.Covers(e.ID, e.Fingerprint, details) })
 }
 
-// setRequest gives a filing the details, the routes and the fingerprint of a request.
+// setRequest gives a filing the details and the fingerprint of a request.
 func (a *filing) setRequest(r *Request) {
 	p, id := a.p, a.commit.ID
-	if a.isDetour = r.detourOf != nil; a.isDetour {
-		a.record.Details, a.record.Routes, a.hasNoRoute = r.Details, r.Routes.Encode(), false
-		a.commit.Fingerprint = p.secret.Covering(id, r.detourOf.fingerprint(r), r.Details)
-		return
-	}
 	plain := r.fingerprint(p.secret, id)
 	a.record.Details, a.commit.Fingerprint = r.Details, p.secret.Covering(id, plain, r.Details)
-	e := p.index.Get(id)
-	if e != nil && e.Fingerprint == plain { // It repeats what an earlier release cleared.
+	if e := p.index.Get(id); e != nil && e.Fingerprint == plain { // It repeats what an earlier release cleared.
 		a.commit.Fingerprint = plain
 	}
-	if a.hasNoRoute = len(r.Routes) == 0 || a.repeatsWithoutRoute(r, e); a.hasNoRoute {
-		return
-	}
-	// Two missions may differ only in their cameras' commands, and so have the same plan.
-	a.record.Routes = r.Routes.Encode()
-	a.commit.Fingerprint = p.secret.Covering(id, p.secret.WithRoutes(plain, a.record.Routes), r.Details)
 }
 
 // changesDetails reports whether a crash could leave the flight with neither its old details nor its new.

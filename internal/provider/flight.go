@@ -11,7 +11,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/replica"
-	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -31,10 +30,8 @@ type Flight struct {
 	Undone bool
 	// HandoffOverdue names a provider that should have taken custody and has not.
 	HandoffOverdue string
-	// Detour is set by File, if it took one.
-	Detour *detour.Found
-	// Details and PriorityReason are JSON, and are set by Flight and Flights.
-	Details, PriorityReason []byte
+	// Details is set by Flight and Flights.
+	Details []byte
 	// DetailsMissing says that this plan's request was never acknowledged and its
 	// details were not saved. Repeating that request saves them.
 	DetailsMissing bool
@@ -75,7 +72,7 @@ func (p *Provider) withPass(f *Flight) *Flight {
 }
 
 func (p *Provider) legs(e *index.Entry) []geo.Leg {
-	legs := p.index.Regions(e.Owner).Legs(e.Plan)
+	legs := p.index.Regions().Legs(e.Plan)
 	merged := legs[:0]
 	for _, leg := range legs {
 		if leg.Region == "" {

@@ -22,8 +22,7 @@ import (
 const worthGivingBack = 5 * second
 
 // GiveBack is Report for a report that gives back. With a margin above zero, it also tightens the times of what lies ahead.
-func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (_ Tracking, err error) {
-	defer func() { err = trailOwn(ctx, p, c, flight, at, err) }()
+func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (Tracking, error) {
 	if err := confirmCaller(ctx); err != nil { // Its barrier also shows whether the flight has been undone.
 		return Tracking{}, err
 	}
@@ -73,7 +72,7 @@ func (p *Provider) keepLegsBegun(e *index.Entry, cuts []index.Cut) []index.Cut {
 	}
 	at := max(p.now(), e.CustodySince)
 	begun := func(plan *geo.Plan) int {
-		return len(slices.DeleteFunc(p.index.Regions(p.id).Legs(plan), func(leg geo.Leg) bool { return leg.Start > at }))
+		return len(slices.DeleteFunc(p.index.Regions().Legs(plan), func(leg geo.Leg) bool { return leg.Start > at }))
 	}
 	if shorter := index.Shortened(e.Plan, cuts); shorter != nil && begun(shorter) < begun(e.Plan) {
 		for i := range cuts {
@@ -91,9 +90,7 @@ func cutsAt(plan *geo.Plan, at Position, marginUS int64) []index.Cut {
 		if before := plan.Extent(max(0, i-1)); v.Start < before.Start || v.End < before.End {
 			return nil
 		}
-		during := v.Start <= at.Time && at.Time < v.End
-		level := v.FloorM <= at.AltitudeM && at.AltitudeM < v.CeilingM
-		if during && level && plan.OutlineHolds(i, at.Point) {
+		if v.Start <= at.Time && at.Time < v.End && v.FloorM <= at.AltitudeM && at.AltitudeM < v.CeilingM && plan.OutlineHolds(i, at.Point) {
 			last = i
 			if first < 0 {
 				first = i

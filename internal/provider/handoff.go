@@ -49,7 +49,7 @@ func (t *tracker) attend(id index.ID) {
 		w = &watch{id: id, place: -1}
 	}
 	if flying(e) && w.plan != e.Plan {
-		w.plan, w.legs = e.Plan, p.index.Regions(e.Owner).Legs(e.Plan)
+		w.plan, w.legs = e.Plan, p.index.Regions().Legs(e.Plan)
 	}
 	if !flying(e) || !answersFor(p.id, e) && !slices.ContainsFunc(w.legs, func(leg geo.Leg) bool { return leg.Region == p.id }) {
 		if w.place >= 0 {

@@ -1,6 +1,6 @@
 package provider
 
-// This file keeps a report from closing sky where its drone cannot be.
+// This file keeps the hazard round a drone near its plan, even if the drone is not.
 
 import (
 	"math"
@@ -11,17 +11,17 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// withinReach returns a position itself, unless it is further from a flight's plan than its drone can have flown.
-// It then returns the last place on the way there that is within HazardReachM, which raises the alarm.
-func withinReach(x *index.Index, e *index.Entry, at geo.LngLat) geo.LngLat {
+// withinReach returns a position itself, unless it is further from a flight's plan than a
+// hazard may be centred. It then returns the last place on the way there that is not.
+func withinReach(e *index.Entry, at geo.LngLat) geo.LngLat {
 	const closeEnoughM = 10
 	flight := e.Plan
 	allowed := func(center geo.LngLat) bool { return within(flight, center, index.HazardReachM) }
-	if x.Follows(e, at) || allowed(at) {
+	if allowed(at) {
 		return at
 	}
 	// A new plan has left the drone far behind, so it is followed from its last place.
-	if last := e.Places.Believed(); last != nil && liesBeyond(flight, last) && !x.Follows(e, last.Point()) {
+	if last := e.Places.Believed(); last != nil && !within(flight, last.Point(), index.HazardReachM+roundingM) {
 		if geo.DistanceM(last.Point(), at) < index.HazardReachM-roundingM {
 			return at
 		}
@@ -41,11 +41,6 @@ func withinReach(x *index.Index, e *index.Entry, at geo.LngLat) geo.LngLat {
 // roundingM is more than a logged position is from the true one.
 const roundingM = 100
 
-// liesBeyond reports whether a place is further from a plan than withinReach moves a position to.
-func liesBeyond(flight *geo.Plan, p *index.Place) bool {
-	return !within(flight, p.Point(), index.HazardReachM+roundingM)
-}
-
 func within(flight *geo.Plan, at geo.LngLat, metres float64) bool {
 	spot, err := geo.NewPlan([]geo.Volume{{Center: at, RadiusM: 1, CeilingM: 1, End: 1}})
 	return err == nil && geo.StaysWithin(spot, 0, flight, metres)
@@ -57,11 +52,7 @@ func hasJumped(e *index.Entry, at Position, kept geo.LngLat) bool {
 	if last == nil {
 		return false
 	}
-	switch {
-	case kept == at.Point:
-	case liesBeyond(e.Plan, last): // The drone has been followed there, so kept is behind it.
-		return true
-	case !within(e.Plan, last.Point(), index.HazardReachM-roundingM): // That one was moved too.
+	if kept != at.Point && !within(e.Plan, last.Point(), index.HazardReachM-roundingM) { // That one was moved too.
 		at.Point = kept
 	}
 	return !last.Reaches(at.Point, at.AltitudeM, at.Time)

@@ -1,6 +1,6 @@
 package provider_test
 
-// This test shows a bug that is still open. It has a row in docs/known-issues.md.
+// This test shows a bug that is still open. It has an entry under "Known issues" in the README.
 
 import (
 	"net/http"

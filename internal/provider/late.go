@@ -41,19 +41,10 @@ func (p *Provider) BeginRestore(ctx context.Context) (arrived func(context.Conte
 // Fence ends every earlier try about an entry, and changes nothing else. A refusal that a node makes
 // on its own, such as for an operator's limit, needs that: a late try could land once the limit allows.
 func (p *Provider) Fence(ctx context.Context, id index.ID) error {
-	_, err := WriterOf(p).TakeTurn(ctx, id)
-	return err
-}
-
-// TakeTurn is Fence, and returns the Seq of the verdict that has ended the earlier tries.
-func (w Writer) TakeTurn(ctx context.Context, id index.ID) (uint64, error) {
-	v, err := w.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
+	_, err := p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromFlight, IfMatch: index.ParseToken("of no version")}
 	})
-	if err != nil {
-		return 0, err
-	}
-	return v.Seq, nil
+	return err
 }
 
 // FenceFlight is Fence for one of the caller's flights.

@@ -69,11 +69,8 @@ func (p *Provider) admitPass(ctx context.Context, id index.ID, text string, secr
 	switch {
 	case e == nil:
 		return nil, flightOver()
-	case hashPass(pass) == e.PassHash, e.Seal == 0 && p.passSigner(id, pass) == e.Owner:
-		return e, nil
-	case e.PassHash != index.PassHash{}:
-		return nil, badPass()
-	case secret.Hash() == e.EndHash, e.Owner == p.id && hmac.Equal(pass, makePass(p.secret, id, e.Seal)):
+	case hashPass(pass) == e.PassHash, e.Seal == 0 && p.passSigner(id, pass) == e.Owner,
+		e.PassHash == index.PassHash{} && (secret.Hash() == e.EndHash || e.Owner == p.id && hmac.Equal(pass, makePass(p.secret, id, e.Seal))):
 		return e, nil
 	}
 	return nil, badPass()

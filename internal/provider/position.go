@@ -3,13 +3,11 @@ package provider
 // This file keeps the exact position of each drone, and shares it between the flight's home provider and its custodian.
 
 import (
-	"bytes"
 	"context"
-	"crypto/ed25519"
+	"encoding/binary"
 	"maps"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -28,8 +26,6 @@ type Position struct {
 	Time      int64
 	// OnGround is the report's own word. Nothing infers it from a height.
 	OnGround bool
-	// Astray is the verdict that it was outside its plan. It is set once the report has been answered.
-	Astray bool
 	// SurfaceErrorM is how far AltitudeM may be wrong, either way, because it was given above a surface.
 	SurfaceErrorM float64
 	// SpeedMS is over the ground, TrackDeg is clockwise from true north, and AccuracyM is how far the drone may be from Point.
@@ -56,10 +52,8 @@ func (at Position) check(now, latest int64) error {
 		return invalid("point", "0, 0 means that the drone has no fix, so its last place stays blocked: send no report until it has one")
 	case at.AltitudeM == NoHeightM:
 		return invalid("altitude_m", "%d means that the height is not known, so the drone's last place stays blocked: send no report until it is", NoHeightM)
-	case at.AccuracyM.Value > index.MaxErrorM:
-		return invalid("accuracy_m", "a fix that is worse than %d m says too little, so the drone's last place stays blocked", index.MaxErrorM)
-	case at.SurfaceErrorM > index.MaxErrorM:
-		return invalid("above", "a height that may be over %d m wrong says too little, so the drone's last place stays blocked", index.MaxErrorM)
+	case at.AccuracyM.Value > index.NonconformingRadiusM:
+		return invalid("accuracy_m", "a fix that is worse than %d m says too little, so the drone's last place stays blocked", index.NonconformingRadiusM)
 	case at.Time < now-maxReportAge || at.Time > latest+index.ReportLead:
 		return invalid("time", "must be at most %d seconds old and %d ahead; check the clock that dated the report", maxReportAge/second, index.ReportLead/second)
 	}
@@ -71,15 +65,11 @@ func (at Position) check(now, latest int64) error {
 type positions struct {
 	mu      sync.Mutex
 	reports map[index.ID]Position
-	watcher atomic.Pointer[func(*index.Entry, Position)] // see Drones.Watch
 }
 
 // notePosition takes in a report, unless it has a later one whose date can be true.
-func (p *Provider) notePosition(e *index.Entry, at Position) {
-	if watch := p.positions.watcher.Load(); watch != nil {
-		(*watch)(e, at)
-	}
-	s, id, latest := &p.positions, e.ID, max(p.now(), p.index.Latest())+index.MaxForesight
+func (p *Provider) notePosition(id index.ID, at Position) {
+	s, latest := &p.positions, max(p.now(), p.index.Latest())+index.MaxForesight
 	s.mu.Lock()
 	if was := s.reports[id]; at.Time >= was.Time || was.Time > latest {
 		s.reports[id] = at
@@ -141,16 +131,23 @@ func (p *Provider) ReservationPosition(ctx context.Context, c Caller, id index.I
 	return p.positions.get(id)
 }
 
+const positionFormat = 3
+
+// positionMessage is all that passes between providers about a drone in the air.
+type positionMessage struct {
+	Format uint8
+	ID     index.ID
+	Report Position
+	// Proof is zero unless the sender is neither owner nor custodian.
+	Proof index.PassProof
+}
+
 // sharePosition sends a report to the nodes of the flight's owner and custodian.
 func (p *Provider) sharePosition(e *index.Entry, at Position, proof index.PassProof) {
-	message, own := (&positionMessage{positionFormat, e.ID, at, proof}).encode(), p.key.Public().(ed25519.PublicKey)
-	members := p.index.Charter().Providers
-	for i := range members {
-		if !answersFor(members[i].ID, e) {
-			continue
-		}
-		for _, node := range members[i].Nodes {
-			if !bytes.Equal(node.Key, own) {
+	message, _ := binary.Append(nil, binary.BigEndian, positionMessage{positionFormat, e.ID, at, proof}) // Its size is fixed.
+	for _, member := range p.index.Charter().Providers {
+		for _, node := range member.Nodes {
+			if answersFor(member.ID, e) && !node.Key.Equal(p.key.Public()) {
 				p.network.Send(node.Name, message)
 			}
 		}
@@ -159,7 +156,7 @@ func (p *Provider) sharePosition(e *index.Entry, at Position, proof index.PassPr
 
 func (p *Provider) receivePosition(from, provider string, message []byte) {
 	var m positionMessage
-	if !m.decode(message) {
+	if _, err := binary.Decode(message, binary.BigEndian, &m); err != nil || m.Format != positionFormat {
 		return
 	}
 	// Its sender's clock may differ from this node's.
@@ -172,6 +169,6 @@ func (p *Provider) receivePosition(from, provider string, message []byte) {
 		return
 	}
 	if answersFor(provider, e) || e.PassKey != (index.PassKey{}) && m.Proof.Key(m.ID, provider) == e.PassKey {
-		p.notePosition(e, m.Report)
+		p.notePosition(m.ID, m.Report)
 	}
 }

@@ -25,8 +25,7 @@ type newRaw struct {
 
 // Changed implements index.Observer.
 func (n *newRaw) Changed(c index.Change) {
-	created := c.Old == nil && c.New != nil
-	if !created || c.New.Source != index.FromRaw || c.New.Owner != n.provider {
+	if c.Old != nil || c.New == nil || c.New.Source != index.FromRaw || c.New.Owner != n.provider {
 		return
 	}
 	n.mu.Lock()

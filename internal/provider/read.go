@@ -9,7 +9,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
-	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -121,7 +120,7 @@ func (p *Provider) withDetails(ctx context.Context, flight string, e *index.Entr
 	if record == nil {
 		f.DetailsMissing = true
 	} else {
-		f.Details, f.PriorityReason = cutReason(record.Details)
+		f.Details = record.Details
 	}
 	return f, nil
 }
@@ -146,7 +145,6 @@ type Listing struct {
 	Live bool
 	// Limit is at most records.PageSize, which is also the default.
 	Limit int
-	Filter
 }
 
 // Flights returns a page of the caller's flights in order of id, with their
@@ -176,7 +174,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 			return true
 		}
 		var f *Flight
-		f, err = p.listed(ctx, lineage, c, flight, l)
+		f, err = p.listed(ctx, lineage, c, flight, l.Live)
 		if f != nil {
 			flights, size = append(flights, f), size+len(f.Details)+f.Entry.Plan.SizeBytes()
 		}
@@ -189,25 +187,17 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 }
 
 // listed returns nil for an id whose every plan was refused. An undone flight counts as live while it is news.
-func (p *Provider) listed(ctx context.Context, lineage Lineage, c Caller, flight string, l Listing) (*Flight, error) {
+func (p *Provider) listed(ctx context.Context, lineage Lineage, c Caller, flight string, live bool) (*Flight, error) {
 	id, err := p.flightID(ctx, c, flight)
 	if err != nil {
 		return nil, err
 	}
 	t, e, err := p.findForTelling(ctx, lineage, id)
-	if e == nil {
+	if e == nil || live && e.State.Closed() && (!isUndone(t.told, e) || !p.isNews(t.told)) {
 		return nil, err
-	}
-	if unwanted := l.Live && e.State.Closed(); unwanted && (!isUndone(t.told, e) || !p.isNews(t.told)) {
-		return nil, err
-	}
-	if meter := geo.LocalMeter(ctx); !l.HasEntry(e, meter) && !meter.Over() {
-		return nil, nil
-	} else if ctx.Err() != nil {
-		return nil, ErrTooLong
 	}
 	f, err := p.withFreshDetails(ctx, flight, e)
-	if err != nil || !l.hasFlagsOf(f) {
+	if err != nil {
 		return nil, err
 	}
 	return t.tellRead(ctx, f)

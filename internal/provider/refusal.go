@@ -55,11 +55,7 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 			return nil, err
 		}
 	}
-	o := p.obstacles(ctx, v, commit, r)
-	if r.Detour != nil && v.Outcome == index.Refused {
-		err = newDetouring(p, c, flight, commit.ID, r).offer(ctx, o)
-	}
-	return o, err
+	return p.obstacles(ctx, v, commit, r), nil
 }
 
 // CheckCommit is a dry run of Commit.
@@ -84,7 +80,7 @@ func (p *Provider) refuseOverQuota(v *index.Verdict, commit *index.Commit) error
 	if v.Outcome != index.Done {
 		return nil
 	}
-	return verdictError(p.index.Afford(p.id, v.Entry, v.QuotaPriority(commit.Priority), commit.Offered(v.Alternative).Plan))
+	return verdictError(p.index.Afford(p.id, v.Entry, commit.Priority, commit.Offered(v.Alternative).Plan))
 }
 
 func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Verdict, error) {
@@ -105,7 +101,6 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 // obstacles advises on heights only if it is given a flight's request.
 func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit, request *Request) *Obstacles {
 	o := &Obstacles{Reservation: commit.ID, Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Offered(v.Alternative).Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
-	o.ClosedPads = v.ClosedPads
 	ctx, cancel := context.WithTimeout(admission.Computing(ctx), adviceTime)
 	defer cancel()
 	if r := p.index.Reader(ctx); len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
@@ -121,11 +116,10 @@ func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *inde
 	return o
 }
 
-// admitted reports whether every region's terms and pads let some plan in at a delay.
+// admitted reports whether every region's terms let some plan in at a delay.
 func (p *Provider) admitted(r *index.Reader, commit *index.Commit, delay int64) bool {
 	hasTerms := func(member charter.Provider) bool { return len(p.index.Terms(member.ID)) > 0 }
-	entersPad := func(plan *geo.Plan) bool { return p.index.EntersRivalsPad(p.id, plan) }
-	if !slices.ContainsFunc(p.index.Charter().Providers, hasTerms) && !slices.ContainsFunc(commit.Plans(), entersPad) {
+	if !slices.ContainsFunc(p.index.Charter().Providers, hasTerms) {
 		return true
 	}
 	return slices.ContainsFunc(commit.Plans(), func(plan *geo.Plan) bool {
@@ -161,8 +155,6 @@ func refusalCode(v *index.Verdict) string {
 		return "window_full"
 	case len(v.Conflicts) > 0:
 		return "conflict"
-	case len(v.ClosedPads) > 0:
-		return "pad_closed"
 	case len(v.ClosedRegions) > 0:
 		return "region_closed"
 	}

@@ -107,10 +107,7 @@ func (p *Provider) filedBefore(ctx context.Context, id index.ID) *index.Verdict 
 func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool {
 	_, repeats := attempts.CallOf(ctx)
 	e := p.index.Get(filing.ID)
-	if changed := e != nil && e.Version > 1; repeats == 0 || !changed {
-		return false
-	}
-	return e.PlannedOn > repeats || e.Fingerprint == filing.Fingerprint
+	return repeats != 0 && e != nil && e.Version > 1 && (e.PlannedOn > repeats || e.Fingerprint == filing.Fingerprint)
 }
 
 // orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made,

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -40,14 +39,6 @@ type report struct {
 	pass []byte
 }
 
-// exact returns the report as the index judges it, with no cuts yet.
-func (r report) exact() index.Report {
-	return index.Report{
-		Point: r.Point, AltitudeM: r.AltitudeM, Time: r.Time, OnGround: r.OnGround,
-		ErrorM: r.AccuracyM.Value, HeightErrorM: r.SurfaceErrorM, GivesBack: r.cuts != nil,
-	}
-}
-
 type confirmKey struct{}
 
 // Unconfirmed returns the context for a report whose credential is still being checked. Most reports only wait
@@ -64,9 +55,8 @@ func confirmCaller(ctx context.Context) error {
 }
 
 // Report takes a position of the caller's own flight, whoever has custody.
-func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (_ Tracking, err error) {
+func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (Tracking, error) {
 	r := report{Position: at}
-	defer func() { err = trailOwn(ctx, p, c, flight, at, err) }()
 	if t, answered, err := p.trackAtOnce(ctx, p.localFlight(c, flight), r); answered {
 		return t, err
 	}
@@ -86,10 +76,9 @@ func (p *Provider) localFlight(c Caller, flight string) *index.Entry {
 }
 
 // ReportWithPass takes a position of any provider's flight. It needs neither the home provider nor the book.
-func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (_ Tracking, err error) {
+func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (Tracking, error) {
 	raw, _ := base64.RawURLEncoding.DecodeString(pass) // PassOwner and admitPass refuse one that is malformed.
 	r := report{Position: at, pass: raw}
-	defer func() { err = trailIfCancelled(ctx, p, id, r, err) }()
 	if _, good := p.PassOwner(id, pass); good {
 		if t, answered, err := p.trackAtOnce(ctx, p.index.Get(id), r); answered {
 			return t, err
@@ -168,7 +157,11 @@ func (p *Provider) seemsToNeedWrite(e *index.Entry, r report) (Tracking, *index.
 	switch {
 	case e == nil, !r.isAdmittedBy(e), p.checkReport(r) != nil:
 		return Tracking{}, nil
-	case !trustsItsPresent(p):
+	case p.proposer.Starting(), !p.proposer.HasPresent():
+		return Tracking{}, nil
+	// A node whose log always comes 15 s late believes its stale present. It would take a true date
+	// for a false one, and judge the drone by where it should have been 15 s ago.
+	case p.clock().UnixMicro() > p.index.Present()+index.ClockLead:
 		return Tracking{}, nil
 	}
 	t, sight, needed, _ := p.judgeReport(e, r) // One that is refused is not needed.
@@ -176,13 +169,6 @@ func (p *Provider) seemsToNeedWrite(e *index.Entry, r report) (Tracking, *index.
 		return Tracking{}, nil
 	}
 	return t, sight
-}
-
-// trustsItsPresent reports whether a report may be judged by this node's copy, with no wait.
-// A node whose log always comes 15 s late believes its stale present. It would take a true date
-// for a false one, and judge the drone by where it should have been 15 s ago.
-func trustsItsPresent(p *Provider) bool {
-	return !p.proposer.Starting() && p.proposer.HasPresent() && p.clock().UnixMicro() <= p.index.Present()+index.ClockLead
 }
 
 // isAdmittedBy reports whether a report has a flight's present pass, or needs none.
@@ -220,8 +206,7 @@ func (p *Provider) checkReport(r report) error {
 // publishReport passes on the exact position of a report that has been answered, unless that is doubted.
 func (p *Provider) publishReport(t Tracking, r report) {
 	if t.Doubt == "" {
-		r.Astray = !t.Conforming
-		p.notePosition(t.Entry, r.Position)
+		p.notePosition(t.Entry.ID, r.Position)
 		p.sharePosition(t.Entry, r.Position, r.proof)
 	}
 }
@@ -229,7 +214,7 @@ func (p *Provider) publishReport(t Tracking, r report) {
 // classOfReport puts a report ahead of ordinary writes, unless nobody is kept waiting by it yet.
 func (p *Provider) classOfReport(t Tracking) replica.Class {
 	if e := t.Entry; t.Conforming && e.State == index.Activated && e.Places.BookedAt(p.now()+index.AnswerTime) {
-		return attempts.NeverShed
+		return replica.Ordinary
 	}
 	return replica.Urgent
 }
@@ -239,14 +224,17 @@ func (p *Provider) judgeReport(e *index.Entry, r report) (t Tracking, sight *ind
 	if err := checkFlying(e); err != nil {
 		return t, nil, false, err
 	}
-	exact := r.exact()
+	exact := index.Report{
+		Point: r.Point, AltitudeM: r.AltitudeM, Time: r.Time, OnGround: r.OnGround,
+		ErrorM: max(r.AccuracyM.Value, r.SurfaceErrorM), GivesBack: r.cuts != nil,
+	}
 	if r.cuts != nil {
 		exact.Cuts = r.cuts(e)
 	}
 	sight, needed = p.index.Judge(e, exact)
 	t = Tracking{Conforming: !sight.Course.Astray(), Entry: e}
 	if sight.Course.Astray() {
-		exact.Point = withinReach(p.index, e, r.Point)
+		exact.Point = withinReach(e, r.Point)
 	}
 	if hasJumped(e, r.Position, exact.Point) {
 		t.Doubt = "no drone can fly so far from its last report in that time, so that report's place stays blocked"

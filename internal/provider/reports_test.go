@@ -193,59 +193,25 @@ func TestAReportThatCannotBeTrueFreesNothing(t *testing.T) {
 	})
 }
 
-func TestADroneThatFliesAwayKeepsItsSkyFor100Km(t *testing.T) {
-	for _, cancelled := range []bool{false, true} {
-		inPool(t, options{}, func(w world) {
-			a := w.Node("alpha-1")
-			w.launch(a, w.plan(0, time.Hour, 0.01))
-			w.report(a, at(0.02))
-			if cancelled {
-				w.cancel(a, operator, "f")
-			}
-			for lng := 0.06; lng < 0.89; lng += 0.04 { // It flies at 127 m/s.
-				w.wait(35 * time.Second)
-				if tracking, err := a.Report(w.ctx(), operator, "f", at(lng)); cancelled {
-					w.fails(410, err)
-				} else {
-					require.NoError(w, err)
-					require.Empty(w, tracking.Doubt)
-				}
-				require.True(w, w.rivalIsRefused(lng), lng)
-			}
-			w.wait(time.Minute)
-			w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", at(0.93))))
-		})
-	}
-}
-
-func TestAFlightsReachGrowsOnlyWhileItIsOffNominal(t *testing.T) {
+func TestADroneThatFliesAwayIsHeardBeyondItsHazardsReach(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		w.launch(a, w.plan(0, time.Hour, 0.01))
-		w.wait(5 * time.Minute)
-		w.report(a, at(0.02))
-		w.wait(50 * time.Second) // Its reach is then 12.5 km.
-		w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", at(0.14))))
-		require.Empty(w, w.report(a, at(0.075)).Doubt)
-		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Activated, nil)))
-		w.wait(10 * time.Second)
-		w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", at(0.08)))) // Otherwise such steps would have no bound.
+		for lng := 0.05; lng < 0.09; lng += 0.0005 {
+			require.Empty(w, w.report(a, at(lng)).Doubt)
+			w.wait(time.Second)
+		}
 	})
 }
 
-func TestKnownIssueADroneThatAppearsFarFromItsPlanKeepsNoSkyAtFirst(t *testing.T) {
+func TestKnownIssueADroneFarFromItsPlanKeepsNoSky(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		w.launch(a, w.plan(0, time.Hour, 0.01))
 		w.report(a, at(0.07))
 		found, err := w.Node("bravo-1").Check(w.ctx(), operator, "", w.here(0.07))
 		require.NoError(w, err)
-		for range 12 {
-			w.wait(time.Second)
-			w.report(a, at(0.07))
-		}
-		require.True(w, w.rivalIsRefused(0.07), "the flight's reach has grown")
-		known.Issue(w, len(found.Conflicts) > 0, "a rival may be cleared onto a drone whose first report came from 6.7 km off its plan")
+		known.Issue(w, len(found.Conflicts) > 0, "a rival may be cleared onto a drone that has reported from 6.7 km off its plan")
 	})
 }
 

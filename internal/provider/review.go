@@ -15,7 +15,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -38,7 +37,7 @@ type reviewer struct {
 	// flagged holds the *records.Told of each flight that is news for being undone, by its id.
 	flagged sync.Map
 	// proofs are of the declarations of this provider's operators, and custodyProofs of its own as custodian.
-	proofs, custodyProofs branch.Proofs
+	proofs, custodyProofs branchProofs
 }
 
 // startReview reviews records until ctx ends and stop has been called.
@@ -124,8 +123,8 @@ func (p *Provider) undoneNews(id index.ID) *records.Told {
 
 // dropOldNews is silent, since an event without the flag would say that it had been lifted.
 func (p *Provider) dropOldNews() {
-	p.reviewer.proofs.DropClosed(p.index)
-	p.reviewer.custodyProofs.DropClosed(p.index)
+	p.reviewer.proofs.dropClosed(p.index)
+	p.reviewer.custodyProofs.dropClosed(p.index)
 	for id, told := range p.reviewer.flagged.Range {
 		if !p.isNews(told.(*records.Told)) {
 			p.reviewer.flagged.Delete(id)

@@ -153,10 +153,7 @@ func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 	if !pending && err == nil {
 		nonce, _, err = p.book.Get(latestOrderPrefix + operator)
 	}
-	if err != nil {
-		return 0, unavailable(theBook, err)
-	}
-	return p.secret.Seal(id, tagOf(nonce)), nil
+	return p.secret.Seal(id, tagOf(nonce)), err
 }
 
 // sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
@@ -171,9 +168,7 @@ func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, er
 		}
 	})
 	// A secret withdraws a cancelled flight's hazards. These come second, since a flight may be cancelled meanwhile.
-	left := p.index.DormantTrails(p.id) // Likewise, one of these may become a hazard.
-	left = append(left, p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard })...)
-	for _, hazard := range slices.DeleteFunc(left, func(e *index.Entry) bool { return e.EndHash == [32]byte{} }) {
+	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
 		if record, err := p.records.Any(hazard.Flight); err != nil {
 			return nil, err
 		} else if record != nil {
@@ -192,7 +187,7 @@ func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, er
 // ownsSecretOf reports whether a flight of this provider's has closed, and left hazards that its secret withdraws.
 func (p *Provider) ownsSecretOf(id index.ID) bool {
 	e := p.index.Get(id)
-	return (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Remains(id), func(hazard *index.Entry) bool {
+	return (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool {
 		return hazard.EndHash != [32]byte{} && (e != nil || id == p.brand.On(id) || hazard.Drawing == index.ByIndex && hazard.Owner == p.id)
 	})
 }

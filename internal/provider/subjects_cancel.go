@@ -105,7 +105,7 @@ func (p *Provider) intentsOf(ctx context.Context, lineage Lineage, operator stri
 		owned, err := p.intentAsFlight(ctx, lineage, e.ID)
 		if err != nil {
 			return nil, "", err
-		} else if owned != nil && l.HasEntry(owned.Entry, nil) && l.hasFlagsOf(owned.Flight) {
+		} else if owned != nil {
 			flights, size = append(flights, owned.Flight), size+owned.Entry.Plan.SizeBytes()
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/provider/news"
-	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -114,8 +113,8 @@ type tracker struct {
 	stale map[index.ID]struct{}
 	// closed holds the last versions of those of them that have closed.
 	closed map[index.ID]*index.Entry
-	// regions are those that the watches' legs follow. A new charter replaces them, and so may an upgrade.
-	regions *geo.Regions
+	// charter is the version that the watches' legs follow.
+	charter uint64
 	slow    slowSearches
 	lapses  lapses
 	waits   newsWaits
@@ -161,8 +160,8 @@ func (t *tracker) turn() {
 	if lost || !ready {
 		t.current.Store(0)
 	}
-	if regions := t.p.index.Regions(t.p.id); lost || regions != t.regions {
-		t.regions = regions
+	if version := t.p.index.Charter().Version; lost || version != t.charter {
+		t.charter = version
 		t.startOver()
 	}
 	t.followSetBack()
@@ -208,18 +207,14 @@ func (t *tracker) startOver() {
 	}
 }
 
-func sameRank(a, b *index.Entry) bool {
-	return a.Priority == b.Priority && a.Kind == b.Kind && a.Learned == b.Learned
-}
-
 // notice marks the flights whose news a change may alter, and does any duty that it brings.
 func (t *tracker) notice(c index.Change) {
 	e := c.New
 	if e == nil {
 		e = c.Closed
 	}
-	moved := c.Old == nil || c.New == nil || c.Old.Plan != c.New.Plan
-	if moved || !sameRank(c.Old, c.New) {
+	if c.Old == nil || c.New == nil || c.Old.Plan != c.New.Plan || c.Old.Priority != c.New.Priority || c.Old.Kind != c.New.Kind ||
+		c.Old.Learned != c.New.Learned {
 		t.lookUnderLater(c.Old)
 		t.lookUnderLater(c.New)
 	}

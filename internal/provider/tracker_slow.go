@@ -89,8 +89,7 @@ func (t *tracker) underneath(e *index.Entry) {
 // flagsOf returns a flight's flags, or false if it has had to begin a slow search for them.
 // finished is the last such search, or nil.
 func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.Entry, known bool) {
-	searched := finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority
-	if searched && !e.State.Closed() {
+	if finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority && !e.State.Closed() {
 		t.lapses.expect(e, finished.found, finished.began)
 		return finished.found, true
 	}

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -39,14 +39,13 @@ func descends(e, was *index.Entry) bool {
 // bearsOut reports whether e is what a record says, or followed from it. A flight that has been through a fork gets no benefit of the doubt.
 func bearsOut(e *index.Entry, told *records.Told) bool {
 	_, known := e.Succeeds(told.Entry)
-	inDoubt := !known && told.Forked && e.Token != told.Entry.Token
-	return descends(e, told.Entry) && !inDoubt
+	return descends(e, told.Entry) && (known || !told.Forked || e.Token == told.Entry.Token)
 }
 
 // stands reports whether e, as seen in a lineage, is what a record says or followed from it, with any declaration that the record has.
 func (h Lineage) stands(e *index.Entry, told *records.Told) bool {
-	declared := declaration{branch.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn}
-	return told.Loss != records.FlightLost && bearsOut(e, told) && !h.mayBeUndone(&h.p.reviewer.proofs, declared, e)
+	declared := declaration{attempts.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn}
+	return told.Loss != records.FlightLost && bearsOut(e, told) && !h.p.reviewer.proofs.mayBeUndone(h, declared, e)
 }
 
 // isUndone reports whether a record, which may be nil, flags this version of its flight as undone.
@@ -245,9 +244,9 @@ func (h Lineage) recordDeclared(ctx context.Context, e *index.Entry) error {
 // recordTold records a version that was seen in this lineage, unless the book has that one, a later one, or one of another lineage.
 // A declaration does not replace the record of a loss, since it lifts no flag.
 func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
-	p, basis := h.p, branch.Basis(0)
+	p, basis := h.p, attempts.Basis(0)
 	if !e.State.Closed() && !p.log.IsCertified(e.Declared) {
-		basis = cmp.Or(branch.At(p.log, e.DeclaredIn), branch.Unknown)
+		basis = cmp.Or(attempts.BasisAt(p.log, e.DeclaredIn), unknownBranch)
 	}
 	if h.ended() {
 		return unknownOutcome()
@@ -259,7 +258,7 @@ func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
 		}
 		if told != nil {
 			// A node that did not know the branch may have recorded it.
-			has := descends(told.Entry, e) && (branch.Basis(told.Basis) > branch.Unknown || basis <= branch.Unknown)
+			has := descends(told.Entry, e) && (attempts.Basis(told.Basis) > unknownBranch || basis <= unknownBranch)
 			if has || !descends(e, told.Entry) || isUndone(told, e) && !e.State.Closed() {
 				return nil
 			}

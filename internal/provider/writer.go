@@ -34,9 +34,6 @@ func (w Writer) Decide(ctx context.Context, class replica.Class, rare int64, bui
 	return w.p.decideRare(ctx, class, func() int64 { return rare }, build, again)
 }
 
-// HoldIfPlain comes before a rare write that names no version, so that a late try of it cannot undo a later one.
-func (w Writer) HoldIfPlain(ctx context.Context) error { return w.p.holdIfPlain(ctx) }
-
 // Announce proposes a command whose verdict nobody needs.
 func (w Writer) Announce(command index.Command) { w.p.announce(command) }
 

@@ -45,7 +45,6 @@ const (
 	Ordinary = core.Ordinary
 	Urgent   = core.Urgent
 	Reading  = core.Reading
-	Revoking = core.Revoking
 )
 
 // The ways in which a command or a barrier can fail.

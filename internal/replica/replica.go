@@ -39,9 +39,7 @@ type Replica struct {
 	closed        chan error
 	close         func() error
 	handingOver   sync.Once
-	keeping       sync.WaitGroup                   // the writes of evidence
-	observers     sync.Map                         // of *observerShare, by name
-	cosigned      atomic.Pointer[wire.Certificate] // the newest checkpoint that a majority signed, for observers
+	keeping       sync.WaitGroup // the writes of evidence
 }
 
 // started is one of the moments at which a node's chores run, so that beats fall on those too.

@@ -27,7 +27,6 @@ const (
 func (u *run) keep(t task) error {
 	var save func() error
 	if t.cosigned != nil {
-		u.r.cosigned.Store(t.cosigned)
 		save = u.host.Cosigned(t.cosigned)
 	} else if t.saveIdle {
 		save = u.host.SaveIdle()

@@ -48,8 +48,12 @@ func (r *Replica) openFirst() (err error) {
 			r.cfg.OnSync(took)
 		}
 	}}
-	if r.snapshotBytes, err = snapshotGap(); err != nil {
-		return err
+	r.snapshotBytes = defaultSnapshotBytes
+	if text := os.Getenv("AIRPACT_SNAPSHOT_BYTES"); text != "" {
+		r.snapshotBytes, err = strconv.Atoi(text)
+		if err != nil || r.snapshotBytes < minSnapshotBytes {
+			return fmt.Errorf("AIRPACT_SNAPSHOT_BYTES must be a number from %d up", minSnapshotBytes)
+		}
 	}
 	if err := durable.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
@@ -243,16 +247,4 @@ func (r *Replica) keepEvidence(a Alarm) {
 // Passing reports whether the system failed a call for a reason that may pass, and says nothing of the data.
 func Passing(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
-// snapshotGap returns the least amount of log between snapshots.
-func snapshotGap() (bytes int, err error) {
-	text := os.Getenv("AIRPACT_SNAPSHOT_BYTES")
-	if text == "" {
-		return defaultSnapshotBytes, nil
-	}
-	if bytes, err = strconv.Atoi(text); err != nil || bytes < minSnapshotBytes {
-		return 0, fmt.Errorf("AIRPACT_SNAPSHOT_BYTES must be a number from %d up", minSnapshotBytes)
-	}
-	return bytes, nil
 }

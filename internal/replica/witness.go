@@ -12,9 +12,6 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// witnessStale is how long a pool may prove no read before it counts as out of reach.
-const witnessStale = 500 * time.Millisecond
-
 // Witness takes a book's petitions to the pool's log. They fail until Serve is called.
 type Witness struct {
 	// Book is the book's generation. The pool refuses any below the highest that it has seen.
@@ -22,10 +19,10 @@ type Witness struct {
 	pool atomic.Pointer[Replica]
 }
 
-// Serve has pool answer for book, until ctx ends. It tells book whether pool certifies, and whenever an answer may have been undone.
+// Serve has pool answer for book, and tells book whenever an answer may have been undone, until ctx ends.
 // A new roster counts as that, since the pool forgets the holders of a provider that it removes and admits again.
 func (w *Witness) Serve(ctx context.Context, pool, book *Replica) {
-	told, witnessed := pool.epoch(), true
+	told := pool.epoch()
 	w.pool.Store(pool)
 	for tick := time.Tick(watchEvery); ; {
 		select {
@@ -33,15 +30,9 @@ func (w *Witness) Serve(ctx context.Context, pool, book *Replica) {
 			return
 		case <-tick:
 		}
-		s := pool.Status() // This comes first, since a pool that certifies again may just have undone an answer.
-		witnesses := s.Stale < witnessStale && s.Certified == s.Commit
 		if present := pool.epoch(); present != told {
 			told = present
 			book.current.Load().with((*core.Core).ForgetHolders)
-		}
-		if !witnesses || !witnessed {
-			witnessed = witnesses
-			book.current.Load().with(func(c *core.Core) { c.SetWitnessing(witnesses) })
 		}
 	}
 }

@@ -9,10 +9,8 @@ const api = JSON.stringify(parse(readFileSync("../../internal/serve/api/openapi.
 
 // These, and what they refer to, are the types of the packages' methods and of webhooks.
 const wanted = [
-  "Area", "Change", "Conformance", "Declaration", "ExitRequest", "Flight", "FlightNews",
-  "Obstacles", "PassReport", "Plan", "Position", "QueryResult", "Report", "ReportResult",
-  "ListedFlight", "Mission", "Shift", "ShiftRequest",
-  "InsideList", "OutrankingList", "PadList", "PadRequest",
+  "Area", "Change", "Conformance", "Declaration", "Flight", "FlightNews",
+  "Obstacles", "Plan", "Position", "QueryResult", "Report", "ReportResult",
   "WebhookList", "WebhookMessage", "WebhookRequest",
 ];
 const { openapi, info, components } = JSON.parse(api);
@@ -46,6 +44,5 @@ const python = await quicktype({
   combineClasses: false,
   rendererOptions: { "just-types": true, "pydantic-base-model": true },
 });
-// "pass" is a keyword, so quicktype names it after each class. _model.py knows it by one name.
-const models = python.lines.join("\n").replace("from pydantic import", "from ._model import").replace(/^ {4}\w+_pass:/gm, "    flight_pass:");
+const models = python.lines.join("\n").replace("from pydantic import", "from ._model import");
 writeFileSync("../python/src/airpact/types.py", `# ${notice}\n\n${models}`);

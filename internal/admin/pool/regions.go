@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -22,9 +21,8 @@ import (
 
 // Region is a provider of a new pool, with the airspace in its custody.
 type Region struct {
-	ID, Name     string
-	Polygon      []client.LngLat
-	MorePolygons [][]client.LngLat
+	ID, Name string
+	Polygon  []client.LngLat
 }
 
 // Larkmoor returns the five regions of the made-up metro, about 120 km each
@@ -40,11 +38,11 @@ func Larkmoor() []Region {
 		inNE, inSW         = p{-96.74, 38.69}, p{-97.25, 38.31}
 	)
 	return []Region{
-		{ID: "skyledger", Name: "SkyLedger", Polygon: []p{inN, inW, inSW, inS, inE, inNE}},
-		{ID: "corvid", Name: "Corvid Ops", Polygon: []p{nw, west, inW, inN, north}},
-		{ID: "halden", Name: "Halden Air", Polygon: []p{ne, north, inN, inNE, inE, east}},
-		{ID: "tessel", Name: "Tessel", Polygon: []p{se, east, inE, inS, south}},
-		{ID: "meridian", Name: "Meridian Uplink", Polygon: []p{sw, south, inS, inSW, inW, west}},
+		{"skyledger", "SkyLedger", []p{inN, inW, inSW, inS, inE, inNE}},
+		{"corvid", "Corvid Ops", []p{nw, west, inW, inN, north}},
+		{"halden", "Halden Air", []p{ne, north, inN, inNE, inE, east}},
+		{"tessel", "Tessel", []p{se, east, inE, inS, south}},
+		{"meridian", "Meridian Uplink", []p{sw, south, inS, inSW, inW, west}},
 	}
 }
 
@@ -72,7 +70,7 @@ func Grid(count int) []Region {
 	return regions
 }
 
-// ReadRegions reads a GeoJSON FeatureCollection with one Polygon or MultiPolygon for each
+// ReadRegions reads a GeoJSON FeatureCollection with one polygon for each
 // provider. A provider's id is the feature's property "id", or else is made
 // from its property "name".
 func ReadRegions(path string) ([]Region, error) {
@@ -94,36 +92,37 @@ func ReadRegions(path string) ([]Region, error) {
 			return nil, fmt.Errorf("%s: features[%d] %w", path, i, err)
 		}
 		if first, taken := seen[regions[i].ID]; taken {
-			return nil, fmt.Errorf("%s: features[%d] and features[%d] are both provider %q: give each its own name, or make them one MultiPolygon", path, first, i, regions[i].ID)
+			return nil, fmt.Errorf("%s: features[%d] and features[%d] are both provider %q: give each its own name", path, first, i, regions[i].ID)
 		}
 		seen[regions[i].ID] = i
 	}
 	return regions, nil
 }
 
-// ReadRegion reads the region of the provider id. The file holds one Polygon or MultiPolygon,
+// ReadRegion reads the region of the provider id. The file holds one polygon,
 // which needs no name, or is one for ReadRegions.
-func ReadRegion(id, path string) (first []client.LngLat, more [][]client.LngLat, err error) {
+func ReadRegion(id, path string) ([]client.LngLat, error) {
 	data, err := readGeoJSON(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if geometry := soleGeometry(data); geometry != nil {
-		if first, more, err = polygonsOf(geometry); err != nil {
-			return nil, nil, fmt.Errorf("%s %w", path, err)
+		polygon, err := polygonOf(geometry)
+		if err != nil {
+			return nil, fmt.Errorf("%s %w", path, err)
 		}
-		return first, more, nil
+		return polygon, nil
 	}
 	regions, err := ReadRegions(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, region := range regions {
 		if region.ID == id {
-			return region.Polygon, region.MorePolygons, nil
+			return region.Polygon, nil
 		}
 	}
-	return nil, nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
+	return nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
 }
 
 func readGeoJSON(path string) ([]byte, error) {
@@ -181,28 +180,20 @@ func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 		region.ID = fmt.Sprintf("provider%d", ordinal+1)
 	}
 	var err error
-	region.Polygon, region.MorePolygons, err = polygonsOf(feature.Geometry)
+	region.Polygon, err = polygonOf(feature.Geometry)
 	return region, err
 }
 
-func polygonsOf(geometry orb.Geometry) (first []client.LngLat, more [][]client.LngLat, err error) {
-	polygons, _ := geometry.(orb.MultiPolygon)
-	if polygon, ok := geometry.(orb.Polygon); ok {
-		polygons = orb.MultiPolygon{polygon}
+func polygonOf(geometry orb.Geometry) (vertices []client.LngLat, err error) {
+	if parts, ok := geometry.(orb.MultiPolygon); ok && len(parts) == 1 {
+		geometry = parts[0]
 	}
-	if len(polygons) == 0 || slices.ContainsFunc(polygons, func(p orb.Polygon) bool { return len(p) != 1 }) {
-		return nil, nil, errors.New("must be one Polygon or MultiPolygon, without holes")
+	polygon, ok := geometry.(orb.Polygon)
+	if !ok || len(polygon) != 1 {
+		return nil, errors.New("must be one Polygon, without holes")
 	}
-	for i, polygon := range polygons {
-		var vertices []client.LngLat
-		for _, point := range polygon[0] {
-			vertices = append(vertices, point)
-		}
-		if i == 0 {
-			first = vertices
-		} else {
-			more = append(more, vertices)
-		}
+	for _, point := range polygon[0] {
+		vertices = append(vertices, point)
 	}
-	return first, more, nil
+	return vertices, nil
 }

@@ -10,43 +10,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var root = os.DirFS("../../..")
-
-func read(t *testing.T, path string) string {
-	text, err := fs.ReadFile(root, path)
-	require.NoError(t, err)
-	return string(text)
-}
-
-// names returns the first group of each match.
-func names(pattern, text string) (found []string) {
-	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
-		found = append(found, match[1])
+func TestTheREADMEListsExactlyTheKnownIssuesThatHaveTests(t *testing.T) {
+	root := os.DirFS("../../..")
+	names := func(pattern, text string) (found []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			found = append(found, match[1])
+		}
+		return found
 	}
-	return found
-}
-
-// listed returns the tests in the last column of a text's tables.
-func listed(text string) []string {
-	lastCells := strings.Join(names(`(?m)\| ([^|]*) \|$`, text), " ")
-	return names("`(\\w+)`", lastCells)
-}
-
-func TestTheManualListsExactlyTheKnownIssuesThatHaveTests(t *testing.T) {
 	var tested []string
 	require.NoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && strings.HasSuffix(path, "_test.go") {
-			tested = append(tested, names(`(?m)^func TestKnownIssue(\w+)`, read(t, path))...)
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
 		}
+		source, err := fs.ReadFile(root, path)
+		tested = append(tested, names(`(?m)^func TestKnownIssue(\w+)`, string(source))...)
 		return err
 	}))
-	require.ElementsMatch(t, tested, listed(read(t, "docs/known-issues.md")))
-}
-
-func TestTheREADMEListsExactlyTheKnownIssuesThatLoseDataOrClearSkyTwice(t *testing.T) {
-	_, gravest, found := strings.Cut(read(t, "docs/known-issues.md"), "\n## One sky is cleared twice")
-	require.True(t, found)
-	gravest, _, _ = strings.Cut(gravest, "\n## ")
-	require.ElementsMatch(t, listed(gravest), names(`<!--(\w+)-->`, read(t, "README.md")),
-		"each test in the first table of docs/known-issues.md needs a line in the README that ends in <!--ItsName-->")
+	readme, err := fs.ReadFile(root, "README.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	lastCells := strings.Join(names(`(?m)\| ([^|]*) \|$`, section), " ")
+	require.ElementsMatch(t, tested, names("`(\\w+)`", lastCells))
 }

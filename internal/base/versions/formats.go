@@ -7,6 +7,7 @@ const (
 	SnapshotFile    = 2
 	Mark            = 1
 	BookSnapshot    = 1
+	Backup          = 1
 	Subscription    = 2
 	StandardRecords = 1
 	HistoryPage     = 1

@@ -21,17 +21,15 @@ type Pool uint32
 // First is the version of a pool that has passed no gate. Earlier releases ran only beside themselves.
 const First = 4
 
-// Formats are the numbers that mark what a version writes. docs/reference/formats.md describes each.
+// Formats are the numbers that mark what a version writes. docs/formats.md describes each.
 type Formats struct {
 	// Index starts the index's commands, entries and snapshots. Standard and Book start commands.
 	Index, Standard, Book byte
-	// Backup is in the header of a backup, and Shipment in that of each object in a store of backups.
-	Backup, Shipment uint32
 }
 
 // table has a row for each version from First.
 var table = [...]Formats{
-	{Index: 4, Standard: 0x83, Book: 2, Backup: 1, Shipment: 1},
+	{Index: 4, Standard: 0x83, Book: 2},
 }
 
 // Newest is the last version that this program runs.

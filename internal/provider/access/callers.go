@@ -51,13 +51,9 @@ type Caller struct {
 	ReadOnly bool
 	// Custody lets it watch the flights in the provider's custody, as Provider does.
 	Custody bool
-	// Crewed lets it feed in the tracks of crewed aircraft, as Provider does.
-	Crewed bool
 	// Limits are the operator's. One that is 0 does not bind.
 	Limits    client.Limits
 	Suspended bool
-	// PadGroups are those whose pads the operator may use.
-	PadGroups []int
 	// until is when its token must be checked again, or zero.
 	until int64
 }
@@ -164,7 +160,7 @@ func (g *Gate) localCaller(token string) (Caller, error) {
 	if err != nil {
 		return Caller{}, err
 	}
-	caller.Limits, caller.Suspended, caller.PadGroups = operator.Limits, operator.Suspended, operator.PadGroups
+	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
 	if known.bytes.Add(int64(len(token))+seenTokenBytes) > maxCallersBytes { // Logins come and go, and leave their tokens behind.
 		known.bytes.Store(0)
 		known.byHash.Clear()

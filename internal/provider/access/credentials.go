@@ -64,7 +64,7 @@ func (g *Gate) holder(id string) (Caller, error) {
 	case c.Unconfirmed:
 		return Caller{}, fail.New(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
 	}
-	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody, Crewed: c.Crewed}
+	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody}
 	if !c.Expires.IsZero() {
 		caller.until = c.Expires.UnixMicro()
 	}
@@ -86,13 +86,8 @@ func (g *Gate) Issue(ctx context.Context, c Caller, want Credential) (*Credentia
 	if err := g.logs.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	if !want.Expires.IsZero() {
-		if err := g.proposer.AwaitPresent(ctx); err != nil { // Just after a stall, an expiry that has passed would seem to be ahead.
-			return nil, fail.Explain(err)
-		}
-		if want.Expires.UnixMicro() <= g.proposer.Time() || want.Expires.Year() > 9999 {
-			return nil, fail.Invalid("expires", "must be in the future")
-		}
+	if !want.Expires.IsZero() && (want.Expires.UnixMicro() <= g.proposer.Time() || want.Expires.Year() > 9999) {
+		return nil, fail.Invalid("expires", "must be in the future")
 	}
 	if err := g.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
@@ -139,7 +134,7 @@ func (g *Gate) Revoke(ctx context.Context, c Caller, id string) error {
 	} else if !found && !g.secret.IssuedTo(id, "") {
 		return fail.NotFound("credential")
 	}
-	txn := book.Txn{Puts: []book.Put{{Key: key}}, Revokes: true}
+	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
 	var (
 		holder  Credential
 		awaited []string

@@ -15,14 +15,10 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // operatorPrefix and an operator's name hold its operatorRecord, as JSON.
 const operatorPrefix = "o1"
-
-// maxPadGroups is the most that one operator is in.
-const maxPadGroups = 64
 
 // The operators of the built-in credentials, which have no limits unless they are given some.
 const builtInOperator, builtInEmergency, builtInProvider = "@operator", "@emergency", "@provider"
@@ -52,7 +48,7 @@ func (g *Gate) LocalOperator(name string) (client.Operator, error) {
 	forFleet := func(mib int) int {
 		return int(min(max(int64(mib), int64(mib)*int64(set.Limits.Flights)/int64(DefaultLimits.Flights)), client.MaxLimit))
 	}
-	return client.Operator{Name: name, Suspended: set.Suspended, PadGroups: set.PadGroups, Chosen: set.Limits, Limits: client.Limits{
+	return client.Operator{Name: name, Suspended: set.Suspended, Chosen: set.Limits, Limits: client.Limits{
 		HeldKm2Hours:      cmp.Or(set.Limits.HeldKm2Hours, usual.HeldKm2Hours),
 		VolumeKm2:         cmp.Or(set.Limits.VolumeKm2, usual.VolumeKm2),
 		Flights:           cmp.Or(set.Limits.Flights, usual.Flights),
@@ -69,7 +65,7 @@ func (g *Gate) SetOperator(ctx context.Context, c Caller, name string, set clien
 	return g.EditOperator(ctx, c, name, ChangeTo(set))
 }
 
-// ChangeTo returns the change that gives every setting but the groups of pads.
+// ChangeTo returns the change that gives every setting.
 func ChangeTo(set client.OperatorSettings) client.OperatorChange {
 	l := &set.Limits
 	return client.OperatorChange{Suspended: &set.Suspended, Limits: client.LimitsChange{
@@ -91,10 +87,6 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
 		return nil, fail.Invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
-	groups := *cmp.Or(change.PadGroups, new([]int))
-	if len(groups) > maxPadGroups || slices.ContainsFunc(groups, func(n int) bool { return n < 1 || n > index.MaxPadGroup }) {
-		return nil, fail.Invalid("pad_groups", "must be up to %d numbers from 1 to %d", maxPadGroups, index.MaxPadGroup)
-	}
 	key := operatorPrefix + name
 	_, err := g.logs.WriteRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
 		var was operatorRecord
@@ -107,7 +99,6 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 			return err
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		txn.Revokes = change.Suspended != nil && *change.Suspended
 		next := operatorRecord{OperatorSettings: changed(was.OperatorSettings, change), Revision: max(was.Revision, g.index.Seq()) + 1}
 		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(next)
 		return err

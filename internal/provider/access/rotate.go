@@ -112,7 +112,7 @@ func (g *Gate) changeSettings(ctx context.Context, edit func(*settings) error, m
 		err := edit(&next)
 		return book.Txn{
 			Conditions: []book.Condition{book.Equals(settingsKey, now.stored)},
-			Puts:       append([]book.Put{{Key: settingsKey, Value: next.encode()}}, more...), Revokes: true,
+			Puts:       append([]book.Put{{Key: settingsKey, Value: next.encode()}}, more...), Urgent: true,
 		}, err
 	})
 }

@@ -27,5 +27,5 @@ func (g *Gate) Subject(ctx context.Context, name string) (Caller, error) {
 		return Caller{}, ErrBookClosed
 	}
 	operator, err := g.LocalOperator(SubjectPrefix + name)
-	return Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended, PadGroups: operator.PadGroups}, err
+	return Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, err
 }

@@ -11,12 +11,6 @@
 // long as it gets no basis from after its client gave up. origin.go ensures that. So every
 // command needs an origin in its context: a request's (WithOrigin), or the node's own (AsDuty).
 //
-// "Has this request been decided?" has three cases, and package index has a memory for each:
-//
-//   - A late try whose basis is old. The fence refuses it. That is a verdict, so the fence is replicated.
-//   - A late try that stated no basis. The node's echoes say whether it would undo a verdict, and it is then held.
-//   - A repeat with a fresh basis. The node recalls the first try's verdict by the call's name (provider/repeats.go).
-//
 // Write.Decide is the loop. Before each attempt it waits for the operator's share of the log
 // (rare.go, searching.go and package admission), takes a basis, and checks that the client is
 // still there. present.go keeps a stalled log's time from being taken for the present.
@@ -32,7 +26,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -42,7 +35,7 @@ const (
 	Limit = 100
 	// RetryPause comes before an attempt that was deferred, and before any after the first eagerAttempts.
 	RetryPause, eagerAttempts = 50 * time.Millisecond, 8
-	// ratePause is how often a request that waits for its provider's rate, or for room in the log, looks again.
+	// ratePause is how often a request that waits for its provider's rate looks again.
 	ratePause = 20 * time.Millisecond
 )
 
@@ -58,7 +51,7 @@ var (
 
 // Log is the part of the index's replica that a Proposer uses.
 type Log interface {
-	branch.Log
+	Branches
 	SubmitSince(undos int, command []byte, class replica.Class) (replica.Pending, error)
 	Barrier(ctx context.Context) error
 	Available() error
@@ -226,30 +219,9 @@ func awaitShare(ctx context.Context) error {
 	return ticket.Work()
 }
 
-// NeverShed is the class of a write that takes its turn among the ordinary ones, but is urgent if the log has no room for those.
-const NeverShed = ^replica.Class(0)
-
-func offer(p *Proposer, o *Origin, command []byte, class replica.Class) (replica.Pending, error) {
-	if class != NeverShed {
-		return p.Log.SubmitSince(o.undos, command, class)
-	}
-	pending, err := offer(p, o, command, replica.Ordinary)
-	if errors.Is(err, replica.ErrOverloaded) {
-		return offer(p, o, command, replica.Urgent)
-	}
-	return pending, err
-}
-
 // submit proposes one command, and returns its result.
 func submit[R any](ctx context.Context, p *Proposer, o *Origin, command []byte, class replica.Class) (*R, error) {
-	pending, err := offer(p, o, command, class)
-	for class != replica.Ordinary && errors.Is(err, replica.ErrOverloaded) { // Only an ordinary write is shed. The rest wait for room.
-		Pause(ctx, ratePause)
-		if admission.Of(ctx).Place() != nil || o.gone(ctx) != nil {
-			return nil, err
-		}
-		pending, err = offer(p, o, command, class)
-	}
+	pending, err := p.Log.SubmitSince(o.undos, command, class)
 	if errors.Is(err, replica.ErrUndone) {
 		return nil, o.refusal()
 	} else if err != nil {

@@ -1,19 +1,33 @@
 package attempts
 
-// This file gives out bases, and checks those that come back. A basis from a
-// branch that a fork has undone says nothing of a request's age: see package branch.
+// This file is the form in which a basis leaves a node and comes back. After a fork the log uses its positions
+// again, and a basis from the branch that lost says nothing of a request's age. So a basis names its branch too.
 
 import (
 	"context"
 
 	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
+// Basis is a position in the log, above 16 bits of the log's hash there. Clients send the highest that
+// they have heard, so it must be one number that rises. With more bits it would soon pass 2^53, which is all that some can hold.
+type Basis uint64
+
+const branchBits = 16
+
+// Seq returns the position.
+func (b Basis) Seq() uint64 { return uint64(b >> branchBits) }
+
+// Branches is the part of the index's replica that tells one branch from another.
+type Branches interface {
+	Branch(seq uint64) (hash uint64, known bool)
+	Undos() int
+}
+
 // follow ties a request to the branch on which this node first looks at it. Its positions mean
 // nothing on another, so it is refused once entries have been undone.
-func (o *Origin) follow(log branch.Log) error {
+func (o *Origin) follow(log Branches) error {
 	undos := log.Undos()
 	if !o.following {
 		o.undos, o.following = undos, true
@@ -24,10 +38,19 @@ func (o *Origin) follow(log branch.Log) error {
 	return nil
 }
 
+// BasisAt returns the basis for a position that this node has applied, or 0 if it does not know the branch.
+func BasisAt(log Branches, seq uint64) Basis {
+	hash, known := log.Branch(seq)
+	if !known || seq == 0 {
+		return 0
+	}
+	return Basis(seq<<branchBits | hash%(1<<branchBits))
+}
+
 // Newest returns the basis to give in an answer. Just after a snapshot is loaded, that takes one more command.
-func Newest(ctx context.Context, x *index.Index, log branch.Log) branch.Basis {
+func Newest(ctx context.Context, x *index.Index, log Branches) Basis {
 	for {
-		if basis := branch.At(log, x.Seq()); basis != 0 || x.Seq() == 0 || ctx.Err() != nil {
+		if basis := BasisAt(log, x.Seq()); basis != 0 || x.Seq() == 0 || ctx.Err() != nil {
 			return basis
 		}
 		Pause(ctx, seqPause)
@@ -36,12 +59,10 @@ func Newest(ctx context.Context, x *index.Index, log branch.Log) branch.Basis {
 
 // State gives an origin the basis that its request states. It looks at the branch at once, since
 // a long upload outlasts the node's memory of that.
-func (o *Origin) State(basis branch.Basis, x *index.Index, log branch.Log) {
+func (o *Origin) State(basis Basis, x *index.Index, log Branches) {
 	o.Basis, o.Stated, o.named = basis.Seq(), true, basis
 	o.undos, o.following = log.Undos(), true
-	if o.Basis <= x.Seq() {
-		o.onBranch, _ = basis.In(log)
-	}
+	o.onBranch = o.Basis <= x.Seq() && BasisAt(log, o.Basis) == basis
 }
 
 // checkStated refuses a basis that is not of this log: one that it has yet to reach, or reached on another branch.
@@ -57,8 +78,8 @@ func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
 	if o.Basis > p.Index.Seq() {
 		return ErrNeedsBasis
 	}
-	if has, known := o.named.In(p.Log); known {
-		o.onBranch = has
+	if ours := BasisAt(p.Log, o.Basis); ours != 0 {
+		o.onBranch = ours == o.named
 	}
 	if o.named.Seq() != 0 && !o.onBranch {
 		return ErrNeedsBasis
@@ -68,7 +89,7 @@ func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
 
 // Rebase returns the next basis to state for a request that is relayed to another node,
 // which has offered one, or 0.
-func (p *Proposer) Rebase(ctx context.Context, offered branch.Basis) (branch.Basis, error) {
+func (p *Proposer) Rebase(ctx context.Context, offered Basis) (Basis, error) {
 	o, err := originOf(ctx)
 	if err != nil {
 		return 0, err
@@ -80,5 +101,5 @@ func (p *Proposer) Rebase(ctx context.Context, offered branch.Basis) (branch.Bas
 	if seq == offered.Seq() {
 		return offered, err
 	}
-	return branch.At(p.Log, seq), err
+	return BasisAt(p.Log, seq), err
 }

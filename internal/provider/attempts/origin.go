@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -49,7 +48,7 @@ type Origin struct {
 	HungUp func() bool
 
 	// named is the basis as it was stated, and onBranch says that this node has found it to be of its own log (basis.go).
-	named    branch.Basis
+	named    Basis
 	onBranch bool
 	// undos is the log's count of them when the request was first looked at, once following is set.
 	undos     int

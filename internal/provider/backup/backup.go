@@ -55,8 +55,6 @@ type Provider interface {
 	Retention() time.Duration
 	// Event returns the record that tells the provider of a backup or a restore.
 	Event(kind, what string) book.Put
-	// Cuts are the records of which the book gains one whenever its log is cut short.
-	Cuts() book.Range
 
 	// Spared returns the prefixes of the records that outlast a restore.
 	Spared() []string
@@ -97,31 +95,14 @@ func New(id string, provider Provider, x *index.Index, b *book.Book) (_ *Keeper,
 // Owner names a book in its backups, so that none is restored at another provider.
 func Owner(pool, provider string) string { return pool + "/" + provider }
 
-// Owner is that of this Keeper's book.
-func (k *Keeper) Owner() string { return Owner(k.index.Charter().Pool, k.id) }
+func (k *Keeper) owner() string { return Owner(k.index.Charter().Pool, k.id) }
 
 // Save writes every record of the book to w, once it has recorded where the request came from.
+// While the pool has no majority, it takes the index's entries as this node last saw them.
 func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}}); err != nil {
 		return err
 	}
-	readAgain, err := k.flightsAround(ctx)
-	if err != nil {
-		return err
-	}
-	return k.book.Backup(ctx, k.Owner(), func() (extra []book.Put) {
-		for id, e := range readAgain() {
-			extra = append(extra, book.Put{Key: entryKey(id), Value: e.Append(nil)})
-		}
-		return extra
-	}, w)
-}
-
-func entryKey(id index.ID) string { return entryPrefix + string(id[:]) }
-
-// flightsAround reads the index before a moment of the book, for flights that leave it. Call readAgain after that moment,
-// for those that are filed or changed. While the pool has no majority, it takes the entries as this node last saw them.
-func (k *Keeper) flightsAround(ctx context.Context) (readAgain func() map[index.ID]*index.Entry, _ error) {
 	freshen := func() error {
 		ctx, cancel := context.WithTimeout(ctx, poolPatience)
 		defer cancel()
@@ -131,18 +112,22 @@ func (k *Keeper) flightsAround(ctx context.Context) (readAgain func() map[index.
 	if stale != nil {
 		// An index that was emptied, or is far behind the book, would leave flights out.
 		if archived, err := k.records.Watermark(); err != nil || k.index.Cursor() < max(archived, 1) {
-			return nil, stale
+			return stale
 		}
 	}
+	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
 	entries := map[index.ID]*index.Entry{}
 	k.readFlights(entries)
-	return func() map[index.ID]*index.Entry {
+	return k.book.Backup(ctx, k.owner(), func() (extra []book.Put) {
 		if stale == nil {
 			_ = freshen() // If the pool has just stopped, this node's copy must do.
 		}
 		k.readFlights(entries)
-		return entries
-	}, nil
+		for id, e := range entries {
+			extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
+		}
+		return extra
+	}, w)
 }
 
 // readFlights reads live flights first, so one that closes meanwhile is among the tombstones, or else in the archive.

@@ -40,7 +40,7 @@ func (k *Keeper) RestoreFile(ctx context.Context, from string, file io.Reader) (
 	if err != nil {
 		return client.Restored{}, err
 	}
-	source, err := k.book.OpenBackup(k.Owner(), file)
+	source, err := k.book.OpenBackup(k.owner(), file)
 	if err != nil {
 		return client.Restored{}, err
 	}

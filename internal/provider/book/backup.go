@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"github.com/airpact/airpact/internal/base/versions"
 )
 
 var (
@@ -38,33 +36,27 @@ func (b *Book) Backup(ctx context.Context, owner string, more func() []Put, w io
 		extra = more()
 	}
 	slices.SortFunc(extra, func(a, b Put) int { return strings.Compare(a.Key, b.Key) })
-	return writeBackup(w, b.PoolVersion(), []byte(owner), v.each, extra)
+	return writeBackup(w, []byte(owner), v.each, extra)
 }
 
 // WriteEmptyBackup writes the backup of a book that has no records.
 func WriteEmptyBackup(w io.Writer, owner string) error {
-	return writeBackup(w, versions.First, []byte(owner), func(func(key, value []byte) bool) error { return nil }, nil)
+	return writeBackup(w, []byte(owner), func(func(key, value []byte) bool) error { return nil }, nil)
 }
 
 // VerifyBackup reads a whole backup, and returns its owner and record count.
 func VerifyBackup(r io.Reader) (owner string, records int, err error) {
-	owner, err = ReadBackup(r, func(_, _ []byte) { records++ })
-	return owner, records, err
-}
-
-// ReadBackup is VerifyBackup for a caller that wants the records. Their bytes are valid only during the visit.
-func ReadBackup(r io.Reader, visit func(key, value []byte)) (owner string, err error) {
-	in, err := newRecordReader(r, backupFormat(versions.Newest))
+	in, err := newRecordReader(r, backupFormat)
 	if err == nil {
-		err = in.each(func(key, value []byte) error { visit(key, value); return nil })
+		err = in.each(func(_, _ []byte) error { records++; return nil })
 	}
 	if err == nil {
 		err = expectEnd(r)
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w: %w", ErrBadBackup, err)
+		return "", 0, fmt.Errorf("%w: %w", ErrBadBackup, err)
 	}
-	return string(in.preamble), nil
+	return string(in.preamble), records, nil
 }
 
 // expectEnd refuses a file to which later backups were appended, since the oldest would pass for it.
@@ -113,7 +105,7 @@ func (b *Backup) Close() { b.file.Close() }
 
 // Each visits the records in key order until visit fails. The value is valid only during the call.
 func (b *Backup) Each(visit func(key string, value []byte) error) error {
-	in, err := newRecordReader(b.file.Reader(), backupFormat(versions.Newest))
+	in, err := newRecordReader(b.file.Reader(), backupFormat)
 	if err != nil {
 		return err
 	}

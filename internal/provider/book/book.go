@@ -73,9 +73,7 @@ func (b *Book) Submit(txn Txn) (*Pending, error) {
 		return nil, err
 	}
 	class := replica.Ordinary
-	if txn.Revokes {
-		class = replica.Revoking
-	} else if txn.Urgent {
+	if txn.Urgent {
 		class = replica.Urgent
 	}
 	return b.submit(command, class)

@@ -14,17 +14,16 @@ import (
 
 // A backup, like a snapshot of an earlier release, is a checked stream of a preamble and then the
 // records in key order. The preamble is a record with an empty key.
-var snapshotFormat = checked.Format{Magic: "APBOOKSN", Version: 1}
-
-func backupFormat(v versions.Pool) checked.Format {
-	return checked.Format{Magic: "APBOOKBK", Version: v.Formats().Backup}
-}
+var (
+	snapshotFormat = checked.Format{Magic: "APBOOKSN", Version: 1}
+	backupFormat   = checked.Format{Magic: "APBOOKBK", Version: versions.Backup}
+)
 
 // recordHeadBytes holds the lengths of a key (2 bytes) and a value (4).
 const recordHeadBytes = 6
 
-func writeBackup(w io.Writer, v versions.Pool, preamble []byte, each func(func(key, value []byte) bool) error, extra []Put) error {
-	out := backupFormat(v).NewWriter(w)
+func writeBackup(w io.Writer, preamble []byte, each func(func(key, value []byte) bool) error, extra []Put) error {
+	out := backupFormat.NewWriter(w)
 	head := make([]byte, 0, recordHeadBytes+MaxKeyBytes)
 	write := func(key, value []byte) bool {
 		head = binary.LittleEndian.AppendUint16(head[:0], uint16(len(key)))

@@ -33,8 +33,6 @@ type Txn struct {
 	Deletes      []string
 	Puts         []Put
 	Urgent       bool // served first under overload
-	// Revokes says that it shuts a caller out, so it is taken even while the book can commit nothing.
-	Revokes bool
 }
 
 // Put writes one record.

@@ -4,6 +4,7 @@ package carry
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -11,8 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/rules/index"

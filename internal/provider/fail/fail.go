@@ -14,7 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
-	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -121,15 +120,12 @@ type Obstacles struct {
 	// Plan is the one that the lists are about, for index.Meetings.
 	Plan          *geo.Plan
 	ClosedRegions []string
-	ClosedPads    []*index.Pad
 	// EarliestDelayUS is the least delay of the plan as asked that would clear it, if one was found.
 	EarliestDelayUS *int64
 	// ClearHigherM and ClearLowerM are how much higher, and lower, the first route could cruise. Zero says that none was found.
 	ClearHigherM, ClearLowerM float64
 	// Alternative is the plan that a dry run would be granted, or nil.
 	Alternative *int
-	// Detour is a way round, if one was asked for and found.
-	Detour *detour.Found
 }
 
 // ErrCallForgotten answers a repeat of a call whose first try may have been forgotten.

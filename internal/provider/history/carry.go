@@ -48,7 +48,9 @@ func (c *cutter) Carry() (save func()) {
 			}
 		}
 		c.mu.RUnlock()
-		out.Left = appendHoldings(make([]byte, 0, bytesOf(left)), left)
+		for _, h := range left {
+			out.Left = appendHolding(out.Left, h)
+		}
 		c.warn(put(&out))
 	}
 }

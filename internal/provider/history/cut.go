@@ -83,7 +83,6 @@ func (c *cutter) Turned(turn index.Turn) {
 	c.turnedAt.Store(turn.At)
 	if m := c.present; m != nil && m.from < turn.Until {
 		m.until, m.open = turn.Until, turn.Open
-		c.lastVersions.Store(int64(len(m.came) + len(m.left)))
 		c.drafts.add(&draft{Cursor: turn.Cursor, minute: m})
 	}
 	c.askSoon()
@@ -105,7 +104,7 @@ func (m *minute) page(pool string, alone bool) *page {
 	all := m.left
 	for e := range m.open {
 		if startOf(e) < m.until {
-			all = append(all, holding{entry: e, from: m.heldFrom(e), until: m.until, stays: true})
+			all = append(all, holding{e, m.heldFrom(e), m.until, true})
 		}
 	}
 	slices.SortFunc(all, byProvider)
@@ -114,25 +113,20 @@ func (m *minute) page(pool string, alone bool) *page {
 		Holdings: int64(len(all)), Root: treeOf(all).root(),
 	}}
 	if len(all) > 0 {
-		notices := slices.ContainsFunc(all, func(h holding) bool { return h.entry.Authority != "" || h.entry.Notice != nil })
-		p.body = layout{ByProvider: true, Notices: notices}.record()
+		p.body = layout{ByProvider: true}.record()
 	}
-	var leftOut []holding
-	signed := make([]holding, 0, len(all))
+	var leftOut []byte
 	for _, h := range all {
 		inPageBefore := h.entry.Cursor <= m.after && startOf(h.entry) < m.from
 		if m.whole || !inPageBefore || !h.stays {
-			signed = append(signed, h)
+			p.body = appendHolding(p.body, h)
 		} else if alone {
-			leftOut = append(leftOut, h)
+			leftOut = appendHolding(leftOut, h)
 		}
 	}
-	signedBytes := bytesOf(signed)
-	p.BodyBytes = int64(len(p.body) + signedBytes)
-	p.body = slices.Grow(p.body, signedBytes+bytesOf(leftOut))
-	p.body = appendHoldings(appendHoldings(p.body, signed), leftOut)
-	sum := sha256.Sum256(p.body[:p.BodyBytes])
-	p.BodySum = sum[:]
+	sum := sha256.Sum256(p.body)
+	p.BodySum, p.BodyBytes = sum[:], int64(len(p.body))
+	p.body = append(p.body, leftOut...)
 	for provider, size := range m.brief {
 		if size > briefBytes {
 			p.Incomplete = append(p.Incomplete, provider)

@@ -48,8 +48,6 @@ type Config struct {
 	Dir     string
 	Index   *index.Index
 	Network Network
-	// Observes says that Node is an observer. It cuts its own pages, and nobody counts its signature.
-	Observes bool
 	// Retention is how long pages are kept.
 	Retention func() time.Duration
 	// MaxBytes, if set, takes the place of maxBytes.
@@ -68,10 +66,6 @@ type History struct {
 	turns    sync.Map // of *semaphore.Weighted, by node
 	// turnedAt is when the last page ended, whether or not this node saw all of it.
 	turnedAt atomic.Int64
-	// lastVersions counts those that came or went in the newest draft's minute, until Run has seen that draft.
-	lastVersions atomic.Int64
-	// staggered is set while peers may have a page that this node is about to cut, and so should not fetch.
-	staggered atomic.Bool
 	// last is the page that Sky read last, since a map asks about one time again and again.
 	last atomic.Pointer[opened]
 
@@ -108,7 +102,8 @@ func (h *History) Run(ctx context.Context, isCertified func(cursor uint64) bool)
 		case <-ctx.Done():
 			return
 		case <-cadence.After(signEvery):
-			h.cutInOrder(ctx, isCertified)
+			h.saveDrafts(h.drafts.all())
+			h.signDrafts(ctx, isCertified)
 		}
 	}
 }
@@ -135,7 +130,7 @@ func (h *History) keepAsking(ctx context.Context) {
 			for _, p := range peers {
 				asking.Go(func() { h.askPeer(ctx, p, nil, exchange.askSignatures) })
 			}
-			if !h.staggered.Load() && filling.TryLock() {
+			if filling.TryLock() {
 				asking.Go(func() {
 					defer filling.Unlock()
 					heard := heard{}
@@ -215,7 +210,7 @@ func (h *History) keep(p *page, from origin) error {
 	c := h.config.Index.Charter()
 	valid, asSent := signers(&p.HistoryPage, c), from == fromSibling
 	if i := endingAfter(labels, p.From.UnixMicro()); i < len(labels) && labels[i].from < p.Until.UnixMicro() {
-		held, err := h.shelf.head(labels[i])
+		held, err := h.shelf.read(labels[i])
 		switch {
 		case err != nil || labels[i].thin:
 			return err
@@ -226,8 +221,7 @@ func (h *History) keep(p *page, from origin) error {
 				if labels[i].settled || len(valid) == len(had) {
 					return nil
 				}
-				held.CharterVersion, held.Signatures = c.Version, slices.Collect(maps.Values(valid))
-				return h.shelf.putHead(labels[i], held, len(valid) >= replica.Certifying(len(c.Providers)))
+				p.body, p.alone = held.body, held.alone
 			}
 			asSent = false
 		case p.SetBacks < held.SetBacks || len(valid) < replica.Certifying(len(c.Providers)):

@@ -20,8 +20,6 @@ const layoutCursor = math.MaxUint64
 type layout struct {
 	// ByProvider says that they are in order of provider, and only then of cursor.
 	ByProvider bool `json:"by_provider"`
-	// Notices says that some leaves have an authority or a notice. Those of 280435f and before have neither, even for a restriction.
-	Notices bool `json:"notices,omitzero"`
 	// Dropped lists the providers whose holdings this node has taken out, and Gaps stand for those, in order.
 	Dropped []string `json:"dropped,omitempty"`
 	Gaps    []gap    `json:"gaps,omitempty"`
@@ -71,29 +69,20 @@ type opened struct {
 	tree *tree
 }
 
-// holdingsOfLast is holdingsOf for pages with layouts. It returns the last one's too, and leaves out what that has dropped.
-func holdingsOfLast(pages []*page) (l layout, kept []holding, err error) {
-	bare := make([]*page, len(pages))
-	for i, p := range pages {
-		bare[i] = &page{HistoryPage: p.HistoryPage}
-		l, bare[i].body = p.layout()
-	}
-	kept, err = holdingsOf(bare)
-	return l, slices.DeleteFunc(kept, func(h holding) bool { return slices.Contains(l.Dropped, h.entry.Owner) }), err
-}
-
 // openLast opens the last of some pages, which follow on from one that can be read alone.
 func openLast(pages []*page) (*opened, error) {
-	l, kept, err := holdingsOfLast(pages)
+	o, bare := new(opened), make([]*page, len(pages))
+	for i, p := range pages {
+		bare[i] = &page{HistoryPage: p.HistoryPage}
+		o.layout, bare[i].body = p.layout()
+	}
+	kept, err := holdingsOf(bare)
 	if err != nil {
 		return nil, err
 	}
-	o := &opened{layout: l}
+	kept = slices.DeleteFunc(kept, func(h holding) bool { return slices.Contains(o.Dropped, h.entry.Owner) })
 	if o.ByProvider {
 		slices.SortFunc(kept, byProvider)
-	}
-	for i := range kept {
-		kept[i].noticeUnproved = !o.Notices
 	}
 	head := &pages[len(pages)-1].HistoryPage
 	for _, g := range o.Gaps {
@@ -114,13 +103,12 @@ func openLast(pages []*page) (*opened, error) {
 // treeOver is treeOf for leaves with gaps. The hashes beneath a gap mean nothing, and no path from a holding has one.
 func treeOver(all []holding, gaps []gap) *tree {
 	t := &tree{leaves: int64(len(all)), hashes: make([]tlog.Hash, tlog.StoredHashCount(int64(len(all))))}
-	var leaves hasher
 	for level := 0; t.leaves>>level > 0; level++ {
 		for n := range t.leaves >> level {
 			if level > 0 {
 				*t.node(level, n) = tlog.NodeHash(*t.node(level-1, 2*n), *t.node(level-1, 2*n+1))
 			} else if all[n].entry != nil {
-				*t.node(0, n) = leaves.leafOf(all[n])
+				*t.node(0, n) = leafOf(all[n].public())
 			}
 		}
 		for _, g := range gaps {
@@ -136,7 +124,7 @@ func (t *tree) node(level int, n int64) *tlog.Hash { return &t.hashes[tlog.Store
 
 // without returns the page's layout once a provider's holdings have gone too. Each gap is as large as it can be.
 func (o *opened) without(provider string) layout {
-	l := layout{ByProvider: o.ByProvider, Notices: o.Notices, Dropped: slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(o.Dropped), provider))))}
+	l := layout{ByProvider: o.ByProvider, Dropped: slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(o.Dropped), provider))))}
 	for first, end := 0, 0; first < len(o.all); first++ {
 		for end = max(end, first); end < len(o.all) && (o.all[end].entry == nil || o.all[end].entry.Owner == provider); {
 			end++

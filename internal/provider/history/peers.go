@@ -48,76 +48,39 @@ type question struct {
 	WithBody bool
 }
 
-// partyOf returns a node's provider, an observer's own name, or "" for a stranger.
-func partyOf(c *charter.Charter, peer string) string {
-	if _, p := c.Node(peer); p != nil {
-		return p.ID
-	}
-	if slices.ContainsFunc(c.Observers, func(o charter.Observer) bool { return o.PeerName() == peer }) {
-		return peer
-	}
-	return ""
-}
-
 func (h *History) serve(from string, conn net.Conn) {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), exchangeTime)
 	defer cancel()
-	asker := partyOf(h.config.Index.Charter(), from)
+	_, asker := h.config.Index.Charter().Node(from)
 	_, own := h.config.Index.Charter().Node(h.config.Node)
-	if asker == "" || conn.SetDeadline(time.Now().Add(exchangeTime)) != nil {
+	if asker == nil || conn.SetDeadline(time.Now().Add(exchangeTime)) != nil {
 		return
 	}
-	stored, _ := h.shares.LoadOrStore(asker, rate.NewLimiter(shareBytes, maxBytes))
-	share := stored.(*rate.Limiter)
+	share, _ := h.shares.LoadOrStore(asker.ID, rate.NewLimiter(shareBytes, maxBytes))
+	spend := func(size int64) error { return share.(*rate.Limiter).WaitN(ctx, int(min(size, maxBytes))) }
 	turn, _ := h.turns.LoadOrStore(from, semaphore.NewWeighted(1)) // So one node holds one page in memory.
 	if turn.(*semaphore.Weighted).Acquire(ctx, 1) != nil {
 		return
 	}
 	defer turn.(*semaphore.Weighted).Release(1)
-	var err error
-	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && share.WaitN(ctx, answerBytes) == nil; {
-		p, settled := h.pageFor(q)
-		h.renewSignature(p, settled)
-		if p != nil { // The next question waits until this body has been paid for.
-			share.ReserveN(time.Now(), min(len(p.body), maxBytes))
+	labels, err := h.list()
+	labels = slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.thin })
+	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && spend(answerBytes) == nil; {
+		var p *page
+		if i := startingAt(labels, q.From); i < len(labels) && spend(labels[i].bytes) == nil {
+			p, _ = h.shelf.read(labels[i]) // One that has just been replaced is asked for again.
+			h.renewSignature(p, labels[i].settled)
 		}
 		switch {
 		case p == nil:
 			_, err = conn.Write([]byte{'\n'})
 		case q.WithBody:
-			err = p.write(conn, p.sent(own != nil && asker == own.ID))
+			err = p.write(conn, p.sent(own != nil && asker.ID == own.ID))
 		default:
 			err = p.write(conn, nil)
 		}
 	}
-}
-
-// pageFor returns the page that answers a peer's question, or nil. A page's file is renamed as it
-// is settled, which is just when peers ask for it. So the listing and the reading share one lock.
-func (h *History) pageFor(q question) (_ *page, settled bool) {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	read := h.shelf.head
-	if q.WithBody {
-		read = h.shelf.read
-	}
-	labels, _ := h.signed() // What cannot be read here is asked of another peer.
-	for _, l := range labels[startingAt(labels, q.From):] {
-		if !l.thin {
-			p, _ := read(l)
-			return p, l.settled
-		}
-	}
-	return nil, false
-}
-
-func (p *page) write(out io.Writer, body []byte) error {
-	line, err := p.line()
-	if err == nil {
-		_, err = out.Write(append(line, body...))
-	}
-	return err
 }
 
 // sent returns what follows a head whose body was asked for.
@@ -152,9 +115,7 @@ func believed(c *charter.Charter) int { return min(2, c.Majority()) }
 func (h *History) choosePeers() (peers []peer) {
 	c := h.config.Index.Charter()
 	_, own := c.Node(h.config.Node)
-	if h.config.Observes {
-		own = new(charter.Provider)
-	} else if own == nil {
+	if own == nil {
 		return nil
 	}
 	rivals := slices.DeleteFunc(slices.Clone(c.Providers), func(p charter.Provider) bool { return p.ID == own.ID })

@@ -1,6 +1,6 @@
 package history
 
-// This file defines what providers sign, and checks an answer against it. docs/reference/formats.md gives the bytes.
+// This file defines what providers sign, and checks an answer against it. docs/formats.md gives the bytes.
 
 import (
 	"crypto/ed25519"
@@ -15,45 +15,18 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-func (h holding) public() client.Holding { return h.publicIn(new(receipt.Buffer)) }
-
-func (h holding) publicIn(buffer *receipt.Buffer) client.Holding {
+func (h holding) public() client.Holding {
 	e := h.entry
-	shown := client.Holding{
+	return client.Holding{
 		ID: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner, Priority: e.Priority, State: e.State.String(),
-		Token: e.Token.String(), Custodian: e.Custodian, Volumes: buffer.VolumesOf(e.Plan), From: timeOf(h.from), Until: timeOf(h.until),
+		Token: e.Token.String(), Custodian: e.Custodian, Volumes: receipt.VolumesOf(e.Plan), From: timeOf(h.from), Until: timeOf(h.until),
 	}
-	if h.noticeUnproved {
-		return shown
-	}
-	shown.Authority = e.Authority
-	if e.Notice != nil {
-		shown.Reason, shown.Zone = e.Notice.Reason, e.Notice.Zone
-		for _, id := range e.Notice.Admits {
-			shown.Admits = append(shown.Admits, id.String())
-		}
-	}
-	return shown
 }
 
-// hasher makes leaves, each in the memory that the last one used. Every node cuts a page at the
-// same moment, so garbage from that would have them all collect together, and stall the pool.
-type hasher struct {
-	volumes receipt.Buffer
-	signed  []byte
-}
-
-func (x *hasher) leafOf(h holding) tlog.Hash { return x.leafOfShown(h.publicIn(&x.volumes)) }
-
-func (x *hasher) leafOfShown(h client.Holding) tlog.Hash {
-	b := receipt.AppendTexts(x.signed[:0], h.ID, h.Kind, h.Provider, h.State, h.Token, h.Custodian)
+func leafOf(h client.Holding) tlog.Hash {
+	b := receipt.AppendTexts(nil, h.ID, h.Kind, h.Provider, h.State, h.Token, h.Custodian)
 	b = receipt.AppendVolumes(be.AppendUint64(b, uint64(h.Priority)), h.Volumes)
-	b = receipt.AppendTime(receipt.AppendTime(b, h.From), h.Until)
-	if h.Authority+h.Reason+h.Zone != "" || len(h.Admits) > 0 {
-		b = receipt.AppendTexts(receipt.AppendTexts(b, h.Authority, h.Reason, h.Zone), h.Admits...)
-	}
-	x.signed = b
-	return tlog.RecordHash(b)
+	return tlog.RecordHash(receipt.AppendTime(receipt.AppendTime(b, h.From), h.Until))
 }
 
 // statement is what a provider signs: all of a head but its signatures and the charter's version.
@@ -107,8 +80,7 @@ func Verify(h *client.History, c *charter.Charter) (providers []string, err erro
 		for i, hash := range held.Path {
 			copy(path[i][:], hash)
 		}
-		leaf := new(hasher).leafOfShown(held)
-		if tlog.CheckRecord(path, p.Holdings, tlog.Hash(p.Root), held.Leaf, leaf) != nil || h.At.Before(held.From) || !h.At.Before(held.Until) {
+		if tlog.CheckRecord(path, p.Holdings, tlog.Hash(p.Root), held.Leaf, leafOf(held)) != nil || h.At.Before(held.From) || !h.At.Before(held.Until) {
 			return nil, fmt.Errorf("the providers did not sign that %q held its sky as shown", held.ID)
 		}
 	}

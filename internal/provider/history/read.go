@@ -125,7 +125,11 @@ func (h *History) pagesFor(ctx context.Context, at int64, known *opened) ([]*pag
 	}
 	pages := make([]*page, len(chain))
 	for n := len(chain) - 1; n >= 0 && ctx.Err() == nil; n-- {
-		pages[n], err = h.shelfOf(chain[n]).read(chain[n])
+		from := &h.shelf
+		if chain[n].draft {
+			from = &h.unsigned
+		}
+		pages[n], err = from.read(chain[n])
 		if err != nil {
 			h.warn(err)
 			return nil, ErrMissing
@@ -135,11 +139,4 @@ func (h *History) pagesFor(ctx context.Context, at int64, known *opened) ([]*pag
 		}
 	}
 	return pages, ctx.Err()
-}
-
-func (h *History) shelfOf(l label) *shelf {
-	if l.draft {
-		return &h.unsigned
-	}
-	return &h.shelf
 }

@@ -276,7 +276,7 @@ func (l *Log) Available() error {
 func (l *Log) Status() replica.Status {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	return replica.Status{Ready: !l.cut, Applied: uint64(l.applied), Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed || l.leads)}
+	return replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed || l.leads)}
 }
 
 // network delivers at once, between nodes that are not cut off.

@@ -26,7 +26,7 @@ import (
 
 // The keys. The digit is the format version; numbers are 8 bytes, big-endian.
 const (
-	draftPrefix   = "f1d" // id, fingerprint, basis: operator NUL flight NUL details, and NUL and any routes
+	draftPrefix   = "f1d" // id, fingerprint, basis: operator NUL flight NUL details
 	keptPrefix    = "f1k" // id, fingerprint: the same, for a closed flight
 	ListPrefix    = "f1l" // operator NUL flight NUL, then a draft's fingerprint and basis: empty
 	archivePrefix = "f1a" // id: the closed flight's entry
@@ -55,47 +55,29 @@ func (n Name) listKey() string { return ListPrefix + n.Operator + "\x00" + n.Fli
 // Record is the private part of one version of a flight.
 type Record struct {
 	Name
-	// Details are JSON, and so have no NUL.
 	Details []byte
-	// Routes is what Routes.Encode gave. Only Granted reads it back, so no other version of the flight can inherit it.
-	Routes []byte
 }
 
 func (r Record) encode() []byte {
 	value := make([]byte, 0, len(r.Operator)+len(r.Flight)+2+len(r.Details))
 	value = append(append(value, r.Operator...), 0)
 	value = append(append(value, r.Flight...), 0)
-	value = append(value, r.Details...)
-	if len(r.Routes) == 0 {
-		return value
-	}
-	return packer.EncodeAll(r.Routes, append(value, 0))
-}
-
-// The parts of a record, which NULs keep apart.
-const (
-	operatorPart = iota
-	flightPart
-	detailsPart
-	routesPart
-)
-
-// cutRecord does not allocate.
-func cutRecord(value []byte) (parts [routesPart + 1][]byte) {
-	for i := range routesPart {
-		parts[i], value, _ = bytes.Cut(value, []byte{0})
-	}
-	parts[routesPart] = value
-	return parts
+	return append(value, r.Details...)
 }
 
 // decodeRecord's result shares Details with value.
 func decodeRecord(value []byte) Record {
-	parts := cutRecord(value)
-	return Record{Name: Name{string(parts[operatorPart]), string(parts[flightPart])}, Details: parts[detailsPart]}
+	operator, rest, _ := bytes.Cut(value, []byte{0})
+	flight, details, _ := bytes.Cut(rest, []byte{0})
+	return Record{Name{string(operator), string(flight)}, details}
 }
 
-func detailsOf(value []byte) []byte { return cutRecord(value)[detailsPart] }
+// detailsOf is decodeRecord for the details alone, and does not allocate.
+func detailsOf(value []byte) []byte {
+	_, rest, _ := bytes.Cut(value, []byte{0})
+	_, details, _ := bytes.Cut(rest, []byte{0})
+	return details
+}
 
 // Draft names one attempt to commit a plan.
 type Draft struct {
@@ -164,32 +146,21 @@ func (s Store) WatchNames(named func(id index.ID, operator string), reset func()
 	return func() { drafts(); kept() }
 }
 
-// first returns the first record whose details are wanted, or nil. wanted may be nil.
+// first looks at drafts before kept records, since a record moves only that way. wanted may be nil.
 func (s Store) first(suffix string, wanted func(details []byte) bool) (record *Record, err error) {
-	err = s.scanVersions(suffix, func(value []byte) bool {
-		if wanted != nil && !wanted(detailsOf(value)) {
-			return true
-		}
-		record = new(decodeRecord(value))
-		record.Details = bytes.Clone(record.Details)
-		return false
-	})
-	return record, err
-}
-
-// scanVersions visits drafts before kept records, since a record moves only that way. It stops when visit returns false.
-func (s Store) scanVersions(suffix string, visit func(value []byte) bool) error {
-	more := true
 	for _, prefix := range [...]string{draftPrefix, keptPrefix} {
-		err := s.Book.Scan(book.Prefix(prefix+suffix), func(_ string, value []byte) bool {
-			more = visit(value)
-			return more
+		err = s.Book.Scan(book.Prefix(prefix+suffix), func(_ string, value []byte) bool {
+			if wanted != nil && !wanted(detailsOf(value)) {
+				return true
+			}
+			record = new(decodeRecord(bytes.Clone(value)))
+			return false
 		})
-		if !more || err != nil {
-			return err
+		if record != nil || err != nil {
+			break
 		}
 	}
-	return nil
+	return record, err
 }
 
 // Flights visits, in order and until visit returns false, the ids above after

@@ -9,8 +9,6 @@ package restrictions
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -59,8 +57,6 @@ type Import struct {
 	// forgotten is set if this node cannot tell whether one did.
 	earlier   *index.Verdict
 	forgotten error
-	// file stands for the file that Run was given. It is keyed, since a file may have private parts and rivals see the log.
-	file uint64
 	// stopKeeping ends the keeping of the request's basis, which would not outlast a long upload.
 	stopKeeping func()
 }
@@ -163,8 +159,6 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 	if err := m.admitAgain(ctx, caller); err != nil {
 		return nil, err
 	}
-	keyed := m.pool.PrivateID(m.authority, fmt.Sprint("geozones/file/", file.Digest))
-	m.file = binary.BigEndian.Uint64(keyed[:])
 	for {
 		last := m.index.LastChange(m.authority, m.set)
 		diff := m.compare(file)
@@ -190,8 +184,6 @@ func (m *Import) answerOvertaken(ctx context.Context, diff *difference, last ind
 	switch m.recall(ctx); {
 	case m.earlier == nil:
 		return nil, cmp.Or[error](m.forgotten, errOvertaken)
-	case m.earlier.File != m.file:
-		return nil, errOtherFile
 	case m.earlier.Seq == last.Seq && len(diff.changes) > 0: // It is no refusal, since one file can also read differently later.
 		return nil, errOtherFile
 	}
@@ -202,7 +194,7 @@ func (m *Import) answerOvertaken(ctx context.Context, diff *difference, last ind
 func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference, last index.SetChange) (v *index.Verdict, err error) {
 	command := &index.Switch{
 		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
-		Lifts: diff.lifts, Strangers: diff.strangers, Since: m.since, Began: m.began, Follows: last.Seq, Sender: m.sender, File: m.file,
+		Lifts: diff.lifts, Strangers: diff.strangers, Since: m.since, Began: m.began, Follows: last.Seq, Sender: m.sender,
 	}
 	defer func() {
 		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.

@@ -36,8 +36,6 @@ const (
 	useCredentialID
 	useDetails
 	useWebhook
-	useRoutes
-	useShipping
 )
 
 // Secret derives everything that must be the same at all of a provider's nodes
@@ -65,11 +63,6 @@ func (s *Secret) sum(use byte, build func([]byte) []byte) [sha256.Size]byte {
 	return [sha256.Size]byte(m.message)
 }
 
-// ShippingKey signs the objects in which a book's backups are shipped. owner names the book.
-func (s *Secret) ShippingKey(owner string) [sha256.Size]byte {
-	return s.sum(useShipping, func(b []byte) []byte { return append(b, owner...) })
-}
-
 // FlightID stands for an operator's name for a flight.
 func (s *Secret) FlightID(operator, flight string) index.ID {
 	sum := s.sum(useFlightID, func(b []byte) []byte { return append(append(append(b, operator...), 0), flight...) })
@@ -87,12 +80,6 @@ func (s *Secret) Fingerprint(id index.ID, priority int, windowUS int64, plan *ge
 		}
 		return append(b, details...)
 	})
-	return index.Fingerprint(sum[:])
-}
-
-// WithRoutes returns the plain Fingerprint of a request that has routes too.
-func (s *Secret) WithRoutes(plain index.Fingerprint, routes []byte) index.Fingerprint {
-	sum := s.sum(useRoutes, func(b []byte) []byte { return append(append(b, plain[:]...), routes...) })
 	return index.Fingerprint(sum[:])
 }
 

@@ -30,15 +30,6 @@ func (k *Keeper) Timeline(ctx context.Context, c access.Caller, flight, page str
 
 // ReservationTimeline is Timeline for any flight of this provider.
 func (k *Keeper) ReservationTimeline(ctx context.Context, id index.ID, page string) (*client.Timeline, error) {
-	e, err := k.find(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return k.timeline(ctx, e, page)
-}
-
-// find returns any flight of this provider, behind a barrier.
-func (k *Keeper) find(ctx context.Context, id index.ID) (*index.Entry, error) {
 	if err := k.logs.Fresh(ctx); err != nil {
 		return nil, err
 	}
@@ -49,7 +40,7 @@ func (k *Keeper) find(ctx context.Context, id index.ID) (*index.Entry, error) {
 	if e == nil {
 		return nil, fail.NotFound("flight")
 	}
-	return e, nil
+	return k.timeline(ctx, e, page)
 }
 
 // timeline's page holds the cursor of the last change that was shown, and the place of the last step.

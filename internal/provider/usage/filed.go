@@ -132,13 +132,6 @@ func (m *Meter) RefuseOverFiled(ctx context.Context, c access.Caller, commit *in
 	return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
 }
 
-// CountKept counts other records that the book keeps for an operator, for the retention period.
-func (m *Meter) CountKept(c access.Caller, bytes int) {
-	if c.Limits.FiledMiBPerDay != 0 {
-		m.tally.filed.add(c, bytes)
-	}
-}
-
 // CountFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.
 func (m *Meter) CountFiled(ctx context.Context, c access.Caller, v *index.Verdict, plan *geo.Plan, alternatives []*geo.Plan, detailsBytes int) {
 	var stored int64

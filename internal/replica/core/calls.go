@@ -80,8 +80,5 @@ func (c *Core) SetFit(fit bool) { c.election.setFit(fit) }
 // Answered reports what the pool held just after a Petition, or nil if that is unknown.
 func (c *Core) Answered(h *wire.Holding) { c.holders.onAnswer(h) }
 
-// SetWitnessing says whether the pool is in reach, and has certified all its answers.
-func (c *Core) SetWitnessing(is bool) { c.holders.setWitnessing(is) }
-
 // ForgetHolders reports that the pool's answers may have been undone.
 func (c *Core) ForgetHolders() { c.holders.forget() }

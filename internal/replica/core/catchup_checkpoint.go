@@ -59,8 +59,7 @@ const (
 
 func (cu *catchUp) beatCheckpoint() {
 	k := &cu.checkpoint
-	watchesLeader := !cu.Notary.Trusted && !cu.leading() && cu.election.led()
-	if !watchesLeader || cu.replaying() || !cu.reads.caughtUp() {
+	if cu.Notary.Trusted || cu.leading() || !cu.election.led() || cu.replaying() || !cu.reads.caughtUp() {
 		k.seenAt, k.uncosigned = cu.now, 0
 	} else if cu.now-k.seenAt > uncosignedFor-checkpointEvery {
 		// A leader that logs no checkpoints could keep two branches going unnoticed. It can make seats

@@ -14,11 +14,8 @@ import (
 
 // drawing reports whether this node is behind, and is getting somewhere with a rival.
 func (cu *catchUp) drawing() bool {
-	fromRival := cu.source != nil && cu.source.party != cu.peers.party
-	if !fromRival || cu.reads.served() {
-		return false
-	}
-	return cu.fetching || cu.now-max(cu.advancedAt, cu.offeredAt) < max(4*cu.timing.timeout, cu.feedWait())
+	return cu.source != nil && cu.source.party != cu.peers.party && !cu.reads.served() &&
+		(cu.fetching || cu.now-max(cu.advancedAt, cu.offeredAt) < max(4*cu.timing.timeout, cu.feedWait()))
 }
 
 func (cu *catchUp) draws(p *peer) bool {

@@ -48,8 +48,7 @@ func (cu *catchUp) onFollowRequest(p *peer) {
 // due anyway, and any if there are many.
 func (cu *catchUp) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, cu.log.last().Index
-	hasMore := func() bool { return f.epoch != 0 && !f.reading && f.next <= last }
-	for hasMore() && cu.alive(p) && f.sentBytes < cu.windowEnd(p, p.status.FollowBytes) {
+	for f.epoch != 0 && !f.reading && f.next <= last && cu.alive(p) && f.sentBytes < cu.windowEnd(p, p.status.FollowBytes) {
 		messageBytes := cu.messageBytes(p, p.status.FollowBytes)
 		if f.next <= cu.log.base.Index {
 			f.reading = !cu.writer.restarting()

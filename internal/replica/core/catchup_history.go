@@ -20,9 +20,7 @@ type reign struct {
 }
 
 func (r reign) differs(other reign) bool {
-	termsKnown := r.term != 0 && other.term != 0
-	openedApart := r.opening != 0 && other.opening != 0 && r.opening != other.opening
-	return termsKnown && (r.term != other.term || openedApart)
+	return r.term != 0 && other.term != 0 && (r.term != other.term || r.opening != 0 && other.opening != 0 && r.opening != other.opening)
 }
 
 // certifiedReign returns that of a certified entry, or zero if this node cannot tell or has not certified it.

@@ -193,9 +193,7 @@ func (cm *commitRule) describeSettling(s *wire.Status) {
 func (cm *commitRule) awaitedSibling() string {
 	doubted := slices.ContainsFunc(cm.disputes(), func(d dispute) bool { return d.about == cm.peers.party })
 	for _, p := range cm.peers.list {
-		silentSibling := p.party == cm.peers.party && cm.counts() && cm.now-p.heardAt > 2*linkEvery
-		mayDelay := silentSibling && cm.certified < cm.commit
-		if mayDelay && (doubted || cm.unsettled()) {
+		if p.party == cm.peers.party && cm.counts() && cm.now-p.heardAt > 2*linkEvery && cm.certified < cm.commit && (doubted || cm.unsettled()) {
 			return p.name
 		}
 	}
@@ -209,11 +207,5 @@ func (cm *commitRule) settledByLog(seat ledger.Seat) bool {
 
 // settledAs reports whether a seat has one holder, given its node's status, or nil for this node's own.
 func (cm *commitRule) settledAs(seat ledger.Seat, said *wire.Status) bool {
-	switch {
-	case cm.settledByLog(seat):
-		return true
-	case said == nil:
-		return !cm.unsettled()
-	}
-	return !said.Unsettled
+	return cm.settledByLog(seat) || said == nil && !cm.unsettled() || said != nil && !said.Unsettled
 }

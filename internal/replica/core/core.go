@@ -253,9 +253,6 @@ func (c *Core) setView(v ledger.View) {
 	if v.Roster != old.Roster && len(c.seating.departed()) > 0 {
 		c.write(Write{Sync: true}) // It stores the commit, or a recovery would wait for the node that has left.
 	}
-	if v.Notice != old.Notice {
-		c.holders.noticeChanged()
-	}
 	if v.Seats != old.Seats {
 		c.seating.seatsChanged()
 	}

@@ -105,12 +105,12 @@ func (c *Core) waiting() string {
 		return "the disk, which has not finished a write"
 	case c.catchUp.fetching:
 		return "a snapshot from " + c.catchUp.source.name
-	case c.awaitsWitness(len(silent) == 0):
+	case c.seating.recovery.after != 0 && !c.seating.notesAreSpent() && (c.election.leaderAlive() || c.seating.farewell.proved || c.seating.awaitsSibling() && (c.TrustDisk || len(silent) == 0)):
 		return "another node of its provider, as witness to its return"
 	case c.seating.recovery.after != 0 && c.election.leaderAlive():
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0 && c.holders.areAllSilent():
-		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes, and it hears no other holder"
+		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes, and the pool names no other holder"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes" + c.seating.whyNotWithout()
 	case c.seating.recovery.lacks != "":
@@ -163,15 +163,4 @@ func (c *Core) nameAwaited(node string) string {
 		return node + " (retired: add a node of that name, or start it if it is only leaving)"
 	}
 	return node
-}
-
-// awaitsWitness reports whether a recovering seat is held up by want of a sibling's word.
-func (c *Core) awaitsWitness(noneSilent bool) bool {
-	switch {
-	case c.seating.recovery.after == 0 || c.seating.notesAreSpent():
-		return false
-	case c.election.leaderAlive() || c.seating.farewell.proved:
-		return true
-	}
-	return c.seating.awaitsSibling() && (c.TrustDisk || noneSilent)
 }

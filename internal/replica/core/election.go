@@ -269,9 +269,7 @@ func (el *election) watchLeader() {
 // stand starts a campaign. The library declines while seats are moving, and the timer then tries again.
 // A leader that resigns in order to stop tells every seat at once, so the first in line needs no pre-votes.
 func (el *election) stand() {
-	justLost := el.now == el.lostAt && el.leader != nil
-	resigned := justLost && el.leader.status.GetLeaving() && !el.leader.status.Leading
-	if resigned && el.term == el.proof.Term {
+	if el.now == el.lostAt && el.leader != nil && el.leader.status.GetLeaving() && !el.leader.status.Leading && el.term == el.proof.Term {
 		el.stoodAt = el.now
 		el.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	} else {
@@ -301,8 +299,7 @@ func (el *election) lostLeader() {
 func (el *election) rank() (ahead int) {
 	for _, p := range el.peers.contacts {
 		heard := el.now-p.heardAt < el.timing.timeout/2 // One that died with the leader still counts as alive.
-		stays := heard && p != el.leader && !p.status.GetLeaving()
-		stands := stays && !el.barred(p.party) && !el.slow(p)
+		stands := heard && p != el.leader && !p.status.GetLeaving() && !el.barred(p.party) && !el.slow(p)
 		if member := p.status.GetMember(); stands && member != 0 && member < el.member {
 			ahead++
 		}
@@ -313,15 +310,8 @@ func (el *election) rank() (ahead int) {
 func (el *election) canStand() bool {
 	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
 	const maxUncommittedChanges = 3
-	switch {
-	case !el.counts() || el.seating.leaving:
-		return false
-	case el.catchUp.fetching || el.now < el.abstainUntil || el.diskStalled(): // It would not serve well just now.
-		return false
-	case el.standsAside() || el.barred(el.peers.party):
-		return false
-	}
-	return len(el.log.seatChangesAfter(el.commit)) <= maxUncommittedChanges && !el.seating.superseded()
+	return el.counts() && !el.seating.leaving && !el.catchUp.fetching && el.now >= el.abstainUntil && !el.diskStalled() && !el.standsAside() &&
+		!el.barred(el.peers.party) && len(el.log.seatChangesAfter(el.commit)) <= maxUncommittedChanges && !el.seating.superseded()
 }
 
 func (el *election) beatElection() {
@@ -339,13 +329,9 @@ func (el *election) beatElection() {
 		el.library.probing = true
 		el.raft.Tick()
 		el.drainRaft()
-	case el.followsProvedLeader() && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
+	case el.counts() && el.led() && el.proof.Term == el.term && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
 		el.envelope(el.leader, 0).Endorsement = el.Notary.Sign(el.Notary.Vote(el.term, el.leader.name))
 	}
-}
-
-func (el *election) followsProvedLeader() bool {
-	return el.counts() && el.led() && el.proof.Term == el.term
 }
 
 func (el *election) hearsStrandedSeat() bool {
@@ -393,8 +379,7 @@ func (el *election) watchCommits() {
 	committed := el.commit >= el.awaited || el.holders.delays(el.awaited) || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
 		return p.commit.Index >= el.awaited && p.party != el.leader.party
 	})
-	awaitsLeader := !committed && el.counts() && el.led()
-	if awaitsLeader && !el.diskStalled() && !el.backlogged() {
+	if !committed && el.counts() && el.led() && !el.diskStalled() && !el.backlogged() {
 		if el.now-el.awaitedAt > max(1500*time.Millisecond, 4*el.patientTimeout()) {
 			el.distrustLeader()
 		}

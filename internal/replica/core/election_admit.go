@@ -49,11 +49,8 @@ func (el *election) mayPromise(term uint64) bool {
 // can force an election alone.
 func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
 	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
-	if el.ledWithin(el.timing.timeout/2) && el.proof.Term >= el.term {
-		return false
-	}
-	unwanted := el.now < p.limits.shunnedUntil || el.barred(p.party) || el.passesOver(p)
-	if unwanted || log.Before(el.seating.recovery.floor) {
+	led := el.ledWithin(el.timing.timeout/2) && el.proof.Term >= el.term
+	if led || el.now < p.limits.shunnedUntil || el.barred(p.party) || el.passesOver(p) || log.Before(el.seating.recovery.floor) {
 		return false
 	}
 	if el.seating.witnessesMoves() && el.seating.ended(w.From) || !el.mayPromise(w.Term) {

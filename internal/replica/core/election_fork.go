@@ -54,8 +54,7 @@ func (el *election) barred(party string) bool { return el.now < el.forks.barred[
 func (el *election) compareHead(from *peer, low *wire.Head) {
 	theirs := ledger.PointOf(low.GetPoint())
 	mine, ok := el.log.point(theirs.Index)
-	contradicted := low != nil && ok && mine != theirs
-	if !contradicted || theirs.Term <= el.forks.term || !el.mayProve(from) {
+	if low == nil || !ok || mine == theirs || theirs.Term <= el.forks.term || !el.mayProve(from) {
 		return
 	}
 	i := el.log.heads.from(theirs.Index)
@@ -111,8 +110,7 @@ func (el *election) leaveTerm(term uint64) {
 func (el *election) spreadProof(p *peer) {
 	f := &el.forks
 	wanted := el.now-f.provedAt < proofSpreadsFor || el.log.last().Term <= f.term
-	owed := f.proof != nil && wanted && p.status.GetForkTerm() < f.term
-	if owed && el.talksTo(p) && el.every(&p.forkSentAt, el.timing.timeout) {
+	if f.proof != nil && wanted && p.status.GetForkTerm() < f.term && el.talksTo(p) && el.every(&p.forkSentAt, el.timing.timeout) {
 		env := el.newEnvelope()
 		env.Fork = f.proof
 		el.out.Sends = append(el.out.Sends, Send{To: p.name, Envelope: env})
@@ -204,10 +202,6 @@ func (el *election) lackedBy(later *ledger.Seats) uint64 {
 func (el *election) seesFork() bool {
 	return slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
 		mine, inMemory := el.log.point(p.held.Index)
-		if !el.alive(p) || !inMemory {
-			return false
-		}
-		forked := mine.Term == p.held.Term && mine != p.held
-		return forked && mine.Term == el.log.last().Term
+		return el.alive(p) && inMemory && mine.Term == p.held.Term && mine != p.held && mine.Term == el.log.last().Term
 	})
 }

@@ -14,12 +14,11 @@ package core
 //     A leader therefore names no node whose seat an unapplied entry may already have taken.
 //
 // holders_choose.go says whom a leader names, and holders_return.go how a node that has started uses
-// the witness. holders_notice.go suspends the first rule while there is no witness.
-// model/witness/book_test.go checks the rules.
+// the witness. model/witness/book_test.go checks the rules.
 //
 // Invariants:
 //
-//   - Every node that the pool names has a seat, and has acknowledged every committed entry, or else the notice before it.
+//   - Every node that the pool names has acknowledged every committed entry, and has a seat.
 //   - A node has at most one petition under way.
 
 import (
@@ -35,8 +34,6 @@ type holders struct {
 	*Core
 	naming naming
 	back   comingBack
-	// witnessLostAt is since when the pool has been no witness, or zero while it is one.
-	witnessLostAt time.Duration
 
 	asked *wire.Petition // under way, or nil
 	askAt time.Duration  // when the next may go
@@ -81,10 +78,9 @@ func (hd *holders) confirmed(held uint64) uint64 {
 	if !hd.Witnessed {
 		return held
 	}
-	noticed := hd.noticedThrough()
 	for _, seat := range hd.view.Seats.Current {
 		if hd.awaits(seat.Node) {
-			held = min(held, max(noticed, hd.commits.acknowledgedAt(seat)))
+			held = min(held, hd.commits.acknowledgedAt(seat))
 		}
 	}
 	move, next := hd.nextMove()
@@ -204,11 +200,8 @@ func (hd *holders) decides() bool {
 	return hd.knows() && (hd.seatsMoving() || len(hd.view.Seats.Current) > 2) && slices.ContainsFunc(hd.view.Seats.Current, spared)
 }
 
-// named reports whether the pool names this node, as far as it has heard, and no notice voids that.
+// named reports whether the pool names this node, as far as it has heard.
 func (hd *holders) named() bool {
-	if hd.view.Notice != ledger.NoNotice {
-		return false
-	}
 	if hd.leading() {
 		return slices.Contains(hd.naming.accepted, hd.Notary.Node)
 	}
@@ -218,7 +211,6 @@ func (hd *holders) named() bool {
 func (hd *holders) describe(p *peer, s *wire.Status) {
 	if hd.Witnessed {
 		s.Decides, s.Names, s.Blocked = hd.decides(), slices.Contains(hd.naming.accepted, p.name), hd.leading() && hd.blocked()
-		s.Lacking, s.NoticeStands = hd.back.lacking, hd.noticeStands()
-		s.HasNotice = p.status.GetRecovering() && hd.hasNotice()
+		s.Lacking = hd.back.lacking
 	}
 }

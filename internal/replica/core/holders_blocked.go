@@ -1,6 +1,6 @@
 package core
 
-// This file is for a book that has lost a holder and the pool together, too soon to give notice. It can commit
+// This file is for a book that has lost a holder, and cannot reach the pool to say so. It can commit
 // nothing until one of them is back. But it goes on proving reads, as long as no write is in doubt.
 
 import (
@@ -14,7 +14,6 @@ import (
 const stuckAfter = 2 * time.Second
 
 func (hd *holders) beat() {
-	hd.beatNotice()
 	if !hd.Witnessed || hd.commit != hd.flowedTo || hd.commits.heldByMajority() <= hd.commit && !hd.seesUncommitted() {
 		hd.flowedAt, hd.flowedTo = hd.now, hd.commit
 	}
@@ -47,13 +46,10 @@ func (hd *holders) missing() string {
 
 // blocked reports whether a write could only wait. It is refused, since every read would wait behind it.
 func (hd *holders) blocked() bool {
-	switch {
-	case !hd.Witnessed || hd.noticeGiven():
-		return false
-	case hd.leading():
-		return hd.election.fitness.unfit && hd.missing() != ""
+	if hd.leading() {
+		return hd.Witnessed && hd.election.fitness.unfit && hd.missing() != ""
 	}
-	return hd.election.led() && hd.election.leader.status.Blocked
+	return hd.Witnessed && hd.election.led() && hd.election.leader.status.Blocked
 }
 
 // changesNothing reports whether this log has a point, and neither commands nor seats between its commit and there.

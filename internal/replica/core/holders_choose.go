@@ -1,14 +1,12 @@
 package core
 
 // This file says whom a leader wants for holders: every seat, but for one that keeps writes
-// waiting, has gone or is losing its seat. Only the last bears on safety.
+// waiting or is losing its seat. Only the second bears on safety.
 //
-// A node that has gone is dropped at once only if a write waits for it. Machines that lose power together do not
-// die in one instant, and a leader that dropped the first would leave one fewer to recover from. But an idle
-// book must drop it soon too, since no notice can be given or ended while a holder is missing.
+// A node is dropped only while a write waits for it. Machines that lose power together do not die
+// in one instant, and a leader that dropped the first at once would leave one fewer to recover from.
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -28,8 +26,6 @@ type lag struct {
 	index uint64 // an entry that a majority has held since since, and this seat lacks; or zero
 	since time.Duration
 	debt  time.Duration
-	// goneAt is when the leader found that the node had gone, or zero.
-	goneAt time.Duration
 
 	out    bool
 	lateAt time.Duration
@@ -80,17 +76,13 @@ func (hd *holders) watch(l *lag, seat ledger.Seat, majority uint64) {
 	if l.index == 0 && acknowledged < majority {
 		l.index, l.since = majority, hd.now
 	}
-	gone := hd.gone(seat.Node)
-	if l.goneAt = cmp.Or(l.goneAt, hd.now); !gone {
-		l.goneAt = 0
-	}
 	dueAt := l.since + toleratedLag + mostLag - l.debt
 	switch {
-	case l.index != 0 && (hd.now >= dueAt || gone), gone && hd.now-l.goneAt >= witnessLostFor:
+	case l.index != 0 && (hd.now >= dueAt || hd.gone(seat.Node)):
 		l.drop(hd.now)
 	case l.out:
 		keepsUp := l.index == 0 || l.debt < mostLag && l.since > l.lateAt
-		l.out = !keepsUp || gone || hd.now-l.lateAt < l.bench
+		l.out = !keepsUp || hd.gone(seat.Node) || hd.now-l.lateAt < l.bench
 	case l.index != 0:
 		hd.out.wake(dueAt)
 	}
@@ -105,18 +97,6 @@ func (l *lag) drop(now time.Duration) {
 		l.bench = min(max(2*l.bench, firstBench), longestBench)
 	}
 	l.out, l.lateAt = true, now
-}
-
-// letGo reports whether a node's seat may begin to move to another. Writes wait behind a move until the pool has
-// dropped that node. Under a notice the pool may be away, so there the node is dropped first.
-func (hd *holders) letGo(node string) bool {
-	if !hd.noticeGiven() || node == "" {
-		return true
-	}
-	if l := hd.naming.lags[node]; l != nil {
-		l.out, l.lateAt, l.bench = true, hd.now, 4*hd.timing.timeout // It stays out until the claim comes again.
-	}
-	return !hd.awaits(node)
 }
 
 // gone reports whether a peer is not worth waiting for, since it is stopping or has long been silent.

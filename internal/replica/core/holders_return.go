@@ -12,7 +12,7 @@ package core
 //
 // A silent sibling never learns of the recovery, so it cannot turn away the machine that the node
 // has left behind (seat_tenure.go). The pool remembers instead. So a node whose mark proves its
-// disk takes part only once every sibling has met it, or the pool or a notice shows that it began no later recovery.
+// disk takes part only once every sibling has met it, or the pool has shown that it began no later recovery.
 
 import (
 	"slices"
@@ -25,8 +25,6 @@ import (
 type comingBack struct {
 	// unchecked says that this node has its id on the mark's word alone.
 	unchecked bool
-	// checkedIn is the last term in which it had an id on more than that.
-	checkedIn uint64
 	// lacking is Boot.Lacking, until the node counts again. Two such nodes do not recover from each other.
 	lacking bool
 	// era is what the pool held once it had opened one for the present recovery, or nil.
@@ -35,7 +33,7 @@ type comingBack struct {
 }
 
 func (hd *holders) start(boot Boot) {
-	hd.back = comingBack{unchecked: hd.Witnessed && hd.member != 0, checkedIn: boot.State.CheckedIn, lacking: boot.Lacking}
+	hd.back = comingBack{unchecked: hd.Witnessed && hd.member != 0, lacking: boot.Lacking}
 	hd.flowedAt = hd.now
 }
 
@@ -46,13 +44,9 @@ func (hd *holders) checkDisk() {
 		b.era = nil // The recovery is over, or a later leader may have named other holders.
 	}
 	if !b.unchecked {
-		if hd.member != 0 {
-			b.checkedIn = hd.term
-		}
 		return
 	}
-	metAll := !slices.ContainsFunc(hd.peers.list, func(p *peer) bool { return !hd.seating.hasMet(p) })
-	if hd.member == 0 || metAll || hd.noticeProvesDisk() {
+	if hd.member == 0 || !slices.ContainsFunc(hd.peers.list, func(p *peer) bool { return !hd.seating.hasMet(p) }) {
 		hd.checked()
 	} else if hd.now-hd.reads.begunAt > hd.timing.timeout && hd.mayAsk() {
 		hd.ask(&wire.Petition{})
@@ -101,21 +95,16 @@ func (hd *holders) vouch(silent []string, floor ledger.Point) bool {
 	}
 	witnesses := func(node string) bool {
 		bothLack := hd.back.lacking && hd.peers.byName[node].status.Lacking
-		return hd.holdsAll(node) && !bothLack
+		return slices.Contains(era.Holders, numberOf(node)) && !bothLack
 	}
 	// A holder has an entry of the term in which it was named, unless two disks have gone back.
 	return hd.TrustDisk || slices.ContainsFunc(heard, witnesses) && floor.Term >= era.Led
 }
 
-// holdsAll reports whether a node that has answered this recovery has every committed entry, unless its own disk is old.
-func (hd *holders) holdsAll(node string) bool {
-	return slices.Contains(hd.back.era.Holders, numberOf(node)) && !hd.peers.byName[node].status.HasNotice
-}
-
-// areAllSilent reports whether the pool has answered this recovery, and no holder has.
+// areAllSilent reports whether the pool has answered this recovery, and names no node that it hears.
 func (hd *holders) areAllSilent() bool {
 	helps := func(node string) bool {
-		return hd.seating.answered(node) != nil && hd.holdsAll(node)
+		return hd.seating.answered(node) != nil && slices.Contains(hd.back.era.Holders, numberOf(node))
 	}
 	return hd.back.era != nil && !slices.ContainsFunc(hd.seating.recovery.asking, helps)
 }

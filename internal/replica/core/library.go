@@ -131,10 +131,6 @@ func (c *Core) enterRole(rd *raft.Ready) bool {
 		c.term, c.vote = ledger.NextTerm(c.Notary.Node, c.term)-1, 0
 		c.restartRaft()
 		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
-		if c.raft.BasicStatus().RaftState == raft.StateFollower {
-			// It has declined, for a change of seats that is committed and not yet applied. A seat stands again only once its term is stored.
-			c.write(Write{Sync: true})
-		}
 		return false
 	case rd.RaftState == raft.StateLeader && !c.leading():
 		if !c.election.mayOpen() {
@@ -272,8 +268,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	}
 	env := c.draft(p, w.SizeVT())
 	owed := c.urgencyOf(m)
-	unhurriedAck := owed != atOnce && m.GetType() == raftpb.MsgAppResp
-	if n := len(env.Raft) - 1; unhurriedAck && n >= 0 && outdates(w, env.Raft[n]) {
+	if n := len(env.Raft) - 1; owed != atOnce && m.GetType() == raftpb.MsgAppResp && n >= 0 && env.Raft[n].Type == w.Type && env.Raft[n].Term == w.Term && env.Raft[n].From == w.From && env.Raft[n].Index <= w.Index && !env.Raft[n].Reject {
 		env.Raft = env.Raft[:n] // the later acknowledgement says it all
 	}
 	p.owe(owed)
@@ -328,9 +323,3 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 }
 
 func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
-
-// outdates reports whether an answer to an append makes an earlier message needless.
-func outdates(later, earlier *wire.Raft) bool {
-	alike := earlier.Type == later.Type && earlier.Term == later.Term && earlier.From == later.From
-	return alike && earlier.Index <= later.Index && !earlier.Reject
-}

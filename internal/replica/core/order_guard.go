@@ -123,13 +123,8 @@ func (od *ordering) admitFromLeader(p *peer, w *wire.Raft) bool {
 		w.Index, w.LogTerm = commit.Index, commit.Term
 	}
 	w.Commit = commit.Index
-	switch {
-	case od.backlogged():
-		return false
-	case w.LogTerm == 0 && w.Index != 0: // The library takes term zero to match an entry that it does not have.
-		return false
-	}
-	return wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) && od.admitAppend(w)
+	// The library takes term zero to match an entry that it does not have.
+	return !od.backlogged() && (w.LogTerm != 0 || w.Index == 0) && wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) && od.admitAppend(w)
 }
 
 // wellFormed reports whether entries can follow an index and term in a log

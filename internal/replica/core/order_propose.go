@@ -68,7 +68,7 @@ func (od *ordering) submit(data []byte, class Class, ticket any) error {
 	switch {
 	case !useful, od.catchUp.fetching: // A snapshot may put the machine on another branch than the log.
 		return ErrNoMajority
-	case od.holders.blocked() && class != Revoking:
+	case od.holders.blocked():
 		return ErrNoMajority
 	case p.count >= share*maxWaitingCommands, p.bytes+len(data) > share*maxWaitingBytes, len(data) > MaxCommandBytes:
 		return ErrOverloaded
@@ -160,9 +160,7 @@ func (od *ordering) offer(data []byte) {
 // relays returns the seats that could pass a batch to the leader.
 func (od *ordering) relays() (seats []*peer) {
 	for _, seat := range od.view.Seats.Current {
-		p := od.peers.byName[seat.Node]
-		fellowFollower := p != nil && p != od.election.leader && !od.leading()
-		if fellowFollower && (!p.contact || od.alive(p)) {
+		if p := od.peers.byName[seat.Node]; p != nil && p != od.election.leader && !od.leading() && (!p.contact || od.alive(p)) {
 			seats = append(seats, p)
 		}
 	}

@@ -66,9 +66,7 @@ func (od *ordering) beatWatches() {
 	in, leader := &od.intake, od.election.leader
 	// The leader rightly ignores a copy of a batch that landed while this node was not looking.
 	blind := od.now-in.blindAt < commandLife+od.timing.timeout
-	follows := od.election.led() && !od.leading()
-	keepsUp := follows && !od.backlogged() && od.catchUp.source == nil
-	if !keepsUp || blind {
+	if !od.election.led() || od.leading() || od.backlogged() || od.catchUp.source != nil || blind {
 		in.watches = nil
 	}
 	// So does it ignore a node that has left the roster.

@@ -145,8 +145,7 @@ func (c *Core) chooseContacts() {
 	ps.stale, ps.upstream = false, nil
 	seat := ps.byName[c.view.Seats.OfParty(ps.party).Node]
 	answers := seat != nil && c.now-seat.echoAt < c.timing.timeout // One that is only heard may not hear this node.
-	mirrorsSeat := answers && seat.party == ps.party && c.member == 0
-	if mirrorsSeat && seat.status.GetServed() && !c.catchUp.bypassesSeat() {
+	if answers && seat.party == ps.party && c.member == 0 && seat.status.GetServed() && !c.catchUp.bypassesSeat() {
 		ps.upstream = seat
 	}
 	ps.contacts = ps.contacts[:0]

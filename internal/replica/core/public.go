@@ -23,9 +23,6 @@ const (
 	// Reading is for a reading of a clock, whose result nobody awaits. Other nodes need it for as
 	// long as they serve, so a seat takes it even while it cannot itself see what is committed.
 	Reading
-	// Revoking is for a command that shuts someone out. A book takes it even while it can commit nothing.
-	// Every read then waits behind it, so no node that holds it lets that caller in again.
-	Revoking
 )
 
 // Status describes a replica for people and for metrics.

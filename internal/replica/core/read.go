@@ -256,8 +256,7 @@ func (rd *reads) caughtUp() bool { return rd.now-rd.answeredAt < 2*rd.timing.tim
 // wantsBatch reports whether a round is waiting for a batch to prove it.
 func (rd *reads) wantsBatch() bool {
 	const maxUnderWay = 32
-	mayPropose := len(rd.order.proposer.batches) < maxUnderWay && rd.throughLog && rd.peers.upstream == nil
-	return mayPropose && rd.caughtUp() && rd.round > max(rd.proved, rd.order.proposer.round)
+	return len(rd.order.proposer.batches) < maxUnderWay && rd.throughLog && rd.peers.upstream == nil && rd.caughtUp() && rd.round > max(rd.proved, rd.order.proposer.round)
 }
 
 // proveByBatch takes an applied batch of this node's, sealed after a round began. All that was

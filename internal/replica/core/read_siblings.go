@@ -29,10 +29,7 @@ func (rd *reads) partnerIsLate() bool { return rd.narrow && rd.proved < rd.round
 // A follower asks the leader, whose answer says what is committed.
 func (rd *reads) partner() (partner *peer) {
 	prompt := rd.proved == rd.round || rd.now-rd.provedAt < rd.timing.tick
-	if !rd.Notary.Trusted || !prompt || !rd.counts() {
-		return nil
-	}
-	if len(rd.view.Seats.Current) != 3 || rd.seatsMoving() { // One peer and this node may be no majority.
+	if !rd.Notary.Trusted || !prompt || !rd.counts() || len(rd.view.Seats.Current) != 3 || rd.seatsMoving() {
 		return nil
 	}
 	for _, seat := range rd.view.Seats.Current {

@@ -218,12 +218,7 @@ func (st *seating) beatSeat() {
 		s.vacantSince = st.now
 	}
 	caughtUp := st.now-st.reads.freshAt < st.timing.timeout || st.unblocksPool()
-	switch {
-	case st.now-s.vacantSince < wait || !caughtUp:
-		return
-	case st.seatsMoving() || st.election.leader == nil: // Nobody could grant the claim.
-		return
-	case st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout):
+	if st.now-s.vacantSince < wait || !caughtUp || st.seatsMoving() || st.election.leader == nil || st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout) {
 		return
 	}
 	if now := (ballot{st.term, st.vote}); stranded && s.ballot != now {
@@ -242,8 +237,7 @@ func (st *seating) mayClaim() bool {
 }
 
 func (st *seating) inService(holder *peer, seat ledger.Seat) bool {
-	stays := holder != nil && st.alive(holder) && !holder.status.GetLeaving()
-	return stays && st.listed(holder.name) && holder.party == seat.Party
+	return holder != nil && st.alive(holder) && !holder.status.GetLeaving() && st.listed(holder.name) && holder.party == seat.Party
 }
 
 // canSpare reports whether enough seats answer to commit a move of a party's seat to a claimant, or to nobody.
@@ -271,9 +265,6 @@ func (st *seating) onClaim(p *peer, data []byte) {
 	}
 	seat := st.view.Seats.OfParty(p.party)
 	if holder := st.voter(seat); (holder != p && st.inService(holder, seat)) || !st.canSpare(p, p.party) || st.commits.awaitsEarlierNewcomer(p.party) {
-		return
-	}
-	if seat.Node != p.name && !st.holders.letGo(seat.Node) {
 		return
 	}
 	if !st.every(&p.limits.claimedAt, st.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != st.view.Seats.At {

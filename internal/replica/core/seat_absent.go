@@ -62,12 +62,8 @@ func (st *seating) superseded() bool {
 	}
 	// A seat that is below its floor counts for nothing yet, and may be waiting for this very log.
 	return reached(st.view.Seats, ledger.Majority, func(seat ledger.Seat) uint64 {
-		if seat.Node == st.Notary.Node {
-			return 1
-		}
 		p := st.peers.byName[seat.Node]
-		heard := p != nil && p.status != nil
-		return one(heard && st.alive(p) && p.held.Before(st.log.last()))
+		return one(seat.Node == st.Notary.Node || p != nil && p.status != nil && st.alive(p) && p.held.Before(st.log.last()))
 	}) == 0
 }
 

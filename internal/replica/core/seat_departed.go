@@ -32,9 +32,7 @@ func (st *seating) departed() (nodes []string) {
 	}
 	for _, seat := range seats.All() {
 		needed := func(set []ledger.Seat) bool { return len(set) < fewest && slices.Contains(set, seat) }
-		left := seat.Node != "" && !st.listed(seat.Node)
-		mayGo := left && !needed(seats.Current) && !needed(seats.Outgoing)
-		if mayGo && !slices.Contains(st.claimants(), seat.Node) {
+		if seat.Node != "" && !st.listed(seat.Node) && !needed(seats.Current) && !needed(seats.Outgoing) && !slices.Contains(st.claimants(), seat.Node) {
 			nodes = append(nodes, seat.Node)
 		}
 	}

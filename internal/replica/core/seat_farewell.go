@@ -82,9 +82,7 @@ func (st *seating) sayFarewell() {
 	goes := func(p *peer) bool { return !st.alive(p) || p.status.GetLeaving() }
 	othersGoOn := st.quorum(ledger.Majority, 0, func(p *peer) uint64 { return one(!goes(p)) }) == 1
 	keepers := st.keepers()
-	stopsInGoodOrder := st.leaving && st.counts() && !st.halted()
-	needsNote := stopsInGoodOrder && !othersGoOn
-	if !needsNote || keepers == nil || slices.ContainsFunc(keepers, goes) {
+	if !st.leaving || !st.counts() || st.halted() || othersGoOn || keepers == nil || slices.ContainsFunc(keepers, goes) {
 		return
 	}
 	st.Logger.Info("leaving a note with the siblings, to vote again after a reboot")

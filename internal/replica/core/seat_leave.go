@@ -26,15 +26,7 @@ func (st *seating) hasLeft() bool {
 		return true
 	}
 	heir := slices.ContainsFunc(st.peers.list, func(p *peer) bool { return p.party == st.peers.party && stays(p) && p.status.GetServed() })
-	switch {
-	case st.seatsMoving():
-		return false
-	case st.leading():
-		return true
-	case st.election.leaderAlive() && !heir: // No sibling will claim the seat.
-		return true
-	}
-	return !st.election.othersCanLead()
+	return !st.seatsMoving() && (st.leading() || st.election.leaderAlive() && !heir || !st.election.othersCanLead())
 }
 
 // reliefLasts is longer than a retirement takes, and ends by itself in case that is refused.

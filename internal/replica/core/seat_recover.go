@@ -94,12 +94,8 @@ func staying(seatNodes, departed []string) []string {
 }
 
 func (st *seating) answered(name string) *peer {
-	p := st.peers.byName[name]
-	if p == nil || st.usurps(p, func(s ledger.Seat) bool { return s.Node == name }) {
-		return nil
-	}
-	fresh := st.reads.valid(p.status.GetEcho()) && p.status.Echo >= st.recovery.after
-	if fresh && len(p.status.SeatNodes) > 0 {
+	if p := st.peers.byName[name]; p != nil && !st.usurps(p, func(s ledger.Seat) bool { return s.Node == name }) &&
+		st.reads.valid(p.status.GetEcho()) && p.status.Echo >= st.recovery.after && len(p.status.SeatNodes) > 0 {
 		return p
 	}
 	return nil
@@ -171,9 +167,7 @@ func (st *seating) advanceRecovery() {
 	}
 	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		impatient := complete && st.now >= r.impatientAt
-		mustAct := impatient && (!st.election.leaderAlive() || st.election.leaderIsStuck())
-		complete = mustAct && st.spares(silent, seated, floor)
+		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && st.spares(silent, seated, floor)
 	}
 	if complete {
 		r.lacks = st.lacksHistory(floor)

@@ -85,8 +85,7 @@ func (st *seating) current(p *peer, env *wire.Envelope) bool {
 
 func (st *seating) onLaterTenure(p *peer, later *wire.Tenure) {
 	own := st.tenure()
-	succeedsOwn := own != nil && later.Member == own.Member && later.Term > own.Term
-	if !succeedsOwn || !st.trusts(p) && later.Seal != st.seal(later.Member, later.Term) {
+	if own == nil || later.Member != own.Member || later.Term <= own.Term || !st.trusts(p) && later.Seal != st.seal(later.Member, later.Term) {
 		return
 	}
 	st.Logger.Warn("this node has recovered on another disk since it last used this one", "witness", p.name)

@@ -50,8 +50,7 @@ func (st *seating) beatVacancy() {
 	if !st.counts() || v.listeningSince == 0 || st.now-st.reads.answeredAt > linkEvery {
 		v.listeningSince = st.now
 	}
-	mayJudge := !st.Notary.Trusted && st.now-v.listeningSince >= st.vacateAfter() && st.election.led()
-	if !mayJudge || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
+	if st.Notary.Trusted || st.now-v.listeningSince < st.vacateAfter() || !st.election.led() || !st.view.Seats.MayVacate() || !st.every(&v.signedAt, st.timing.timeout) {
 		return
 	}
 	if st.writer.held.Index < st.view.Seats.At || !st.reads.caughtUp() {

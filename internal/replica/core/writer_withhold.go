@@ -24,10 +24,7 @@ type withheld struct {
 
 // withholdFor returns a little less than a trip to the nearest seat, or zero if reads can do without the leader.
 func (c *Core) withholdFor() time.Duration {
-	if !c.leading() || c.Notary.Trusted {
-		return 0
-	}
-	if c.reads.throughLog || c.seatsMoving() || c.writer.held.Term != c.term {
+	if !c.leading() || c.Notary.Trusted || c.reads.throughLog || c.seatsMoving() || c.writer.held.Term != c.term {
 		return 0
 	}
 	nearest, answering := c.known.RoundTrip, 1

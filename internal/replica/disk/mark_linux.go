@@ -37,7 +37,7 @@ func OpenMark(dir, identity string) (*Mark, error) {
 		return &Mark{}, RemoveMark(dir)
 	}
 	var file *os.File
-	if err = errors.Join(noteHome(dir, identity), makeCurrent(path, identity)); err == nil {
+	if err = makeCurrent(path, identity); err == nil {
 		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -78,27 +78,14 @@ func makeCurrent(path, identity string) error {
 	case errors.Is(err, fs.ErrNotExist): // Earlier releases left marks with no link.
 	case err != nil:
 		return err
-	case last == path:
+	case last == path || inUse(last):
 		return nil
-	case inUse(last): // Only the link will keep the copy's mark void, so the identity loses its home and is never swept.
-		return os.RemoveAll(sharedPath("home-", identity))
 	default:
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
-		if isMark(last) { // It is stale from now on, and must not count again once the link has been swept.
-			if err := os.RemoveAll(last); err != nil {
-				return err
-			}
-		}
 	}
 	return renameio.Symlink(path, link)
-}
-
-// isMark reports whether a link leads to a mark. Any user can make one that leads elsewhere.
-func isMark(path string) bool {
-	matches, _ := filepath.Match(sharedMemory+"/airpact-*", path) // The pattern is sound.
-	return matches
 }
 
 // inUse reports whether a process has the mark at path open.

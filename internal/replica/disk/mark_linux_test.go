@@ -19,7 +19,7 @@ type marks struct {
 func (k marks) open(dir, identity string) *Mark {
 	dir, identity = filepath.Join(k.root, dir), k.root+identity
 	k.t.Cleanup(func() {
-		require.NoError(k.t, errors.Join(RemoveMark(dir), os.RemoveAll(sharedPath("last-", identity)), os.RemoveAll(sharedPath("home-", identity))))
+		require.NoError(k.t, errors.Join(RemoveMark(dir), os.RemoveAll(sharedPath("last-", identity))))
 	})
 	m, err := OpenMark(dir, identity)
 	require.NoError(k.t, err)
@@ -77,21 +77,6 @@ func TestACopyBesideARunningNodeLeavesItsMarkAlone(t *testing.T) {
 	require.Equal(t, "value", k.reopen("home", "a"))
 }
 
-func TestASweepLeavesNothingOfAStoreThatHasGone(t *testing.T) {
-	k := marks{t, t.TempDir()}
-	k.reopen("first", "a", "before the move")
-	k.reopen("gone", "a", "after the move")
-	k.reopen("stays", "b", "kept")
-	running := k.open("open", "c")
-	running.Store([]byte("in use"))
-	SweepMarks(func(dir string) bool { return dir == k.root+"/gone" || dir == k.root+"/open" })
-	for _, path := range []string{sharedPath("", k.root+"/gone"), sharedPath("last-", k.root+"a"), sharedPath("home-", k.root+"a")} {
-		require.NoFileExists(t, path)
-	}
-	require.NoError(t, running.Close())
-	require.Equal(t, []string{"", "kept", "in use"}, []string{k.reopen("first", "a"), k.reopen("stays", "b"), k.reopen("open", "c")})
-}
-
 func TestTornMarkIsTheOldValue(t *testing.T) {
 	m := newMark(make([]byte, markBytes), "a", nil)
 	m.Store([]byte("oldest"))
@@ -107,14 +92,4 @@ func TestTornMarkIsTheOldValue(t *testing.T) {
 		value, _ := newMark(torn, "a", nil).Load()
 		require.Equal(t, want, string(value))
 	}
-}
-
-func TestASweepDoesNotReviveTheMarkOfACopyThatRanBesideItsNode(t *testing.T) {
-	k := marks{t, t.TempDir()}
-	running := k.open("home", "a")
-	k.reopen("copy", "a", "stale")
-	require.NoError(t, running.Close())
-	k.reopen("home", "a", "promised since")
-	SweepMarks(func(dir string) bool { return dir == k.root+"/home" })
-	require.Empty(t, k.reopen("copy", "a"))
 }

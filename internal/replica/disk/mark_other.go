@@ -12,8 +12,5 @@ func PeekMark(_, _ string) *Mark { return &Mark{} }
 // RemoveMark has nothing to remove.
 func RemoveMark(string) error { return nil }
 
-// SweepMarks has nothing to remove.
-func SweepMarks(func(string) bool) {}
-
 // CopyMark does nothing.
 func CopyMark(_, _ string) error { return nil }

@@ -39,7 +39,6 @@ type Ledger struct {
 	sessionsMu sync.RWMutex
 	sessions   map[string]uint64        // the number of each node's last applied batch
 	holdings   map[string]*wire.Holding // by party (witness.go); each is immutable
-	notice     Notice
 }
 
 // View is what the protocol needs to know of the applied state.
@@ -53,7 +52,6 @@ type View struct {
 	Session uint64 // the number of this node's last applied batch
 	// SessionOf returns that of any node, as it is now. It is safe on any goroutine.
 	SessionOf func(node string) uint64
-	Notice    Notice // of a book
 	// PoolVersion is the version in force.
 	PoolVersion versions.Pool
 	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
@@ -114,7 +112,7 @@ func (l *Ledger) setSeats(seats *Seats) {
 
 // View returns the present view.
 func (l *Ledger) View() View {
-	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf, Notice: l.notice, PoolVersion: l.gate.PoolVersion()}
+	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf, PoolVersion: l.gate.PoolVersion()}
 }
 
 func (l *Ledger) sessionOf(node string) uint64 {
@@ -192,8 +190,6 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
 		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
-	case l.notary.Trusted && p.payload.Notice != nil:
-		l.notice = Notice(*p.payload.Notice)
 	default:
 		o.Forged = len(e.Data) > 0 && (p.payload.Opening == nil || p.payload.Batch != nil)
 	}

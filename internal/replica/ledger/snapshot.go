@@ -35,7 +35,7 @@ func (l *Ledger) State() *wire.Ledger {
 	for _, node := range slices.Sorted(maps.Keys(l.sessions)) {
 		w.Sessions = append(w.Sessions, &wire.Session{Node: node, Seq: l.sessions[node]})
 	}
-	w.Holdings, w.Notice = l.sortedHoldings(), uint32(l.notice)
+	w.Holdings = l.sortedHoldings()
 	return w
 }
 
@@ -81,7 +81,6 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 	}
 	l.sessionsMu.Unlock()
 	l.restoreHoldings(state.Holdings)
-	l.notice = Notice(state.Notice)
 	l.updateRoster()
 	if len(l.former) > 0 {
 		l.unsure = unsureCheckpoints

@@ -30,20 +30,6 @@ const (
 	maxPetitionBytes = 128
 )
 
-// Notice is the stage of a book's word that it does without its witness (core/holders_notice.go).
-// It goes from NoNotice to NoticeAsked and NoticeGiven, and back from either. Each step is an entry of the book's own log.
-type Notice uint32
-
-// The stages.
-const (
-	NoNotice Notice = iota
-	NoticeAsked
-	NoticeGiven
-)
-
-// Entry returns the data of the entry that begins this stage.
-func (n Notice) Entry() []byte { return Encode(&wire.Payload{Notice: new(uint32(n))}) }
-
 // ErrBadPetition is the result of a petition that is malformed, or is for a book that has been replaced.
 var ErrBadPetition = errors.New("the petition is malformed, or is for an earlier book")
 

@@ -53,8 +53,6 @@ func (m *Mesh) accept() {
 			close(greeted)
 			switch {
 			case l == nil:
-			case l.peer.Observer: // It may use no channel that has the number of another purpose.
-				l.openStream(c, Channel(purpose))
 			case purpose == purposeMessages, purpose == purposeSpread:
 				l.receive(c, order, purpose == purposeSpread)
 			case purpose == purposeLane:
@@ -109,17 +107,9 @@ func (l *link) handlersFor(channel Channel) *handlers {
 	return nil
 }
 
-// mayOpen reports whether the peer may open the stream that makes so many.
-func (l *link) mayOpen(streams int) bool {
-	if l.peer.Observer {
-		return streams <= maxObserverStreams && l.openings.Allow()
-	}
-	return streams <= maxStreamsPerPeer
-}
-
 func (l *link) openStream(c *conn, channel Channel) {
 	c.onClose = sync.OnceFunc(func() { l.streams.Add(-1) })
-	if !l.mayOpen(int(l.streams.Add(1))) {
+	if l.streams.Add(1) > maxStreamsPerPeer {
 		l.mesh.drops[dropTooManyStreams].Add(1)
 	} else if h := l.handlersFor(channel); h != nil && h.onStream != nil {
 		go h.onStream(l.peer.Name, c)

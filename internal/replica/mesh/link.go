@@ -48,8 +48,6 @@ type link struct {
 
 	handshakes      atomic.Int32  // under way in races
 	extraHandshakes *rate.Limiter // of those that start beside another
-	// openings limits how fast an observer opens streams.
-	openings *rate.Limiter
 
 	mu          sync.Mutex
 	queue       []*frame
@@ -69,7 +67,6 @@ type link struct {
 func newLink(m *Mesh, peer Peer) *link {
 	l := &link{mesh: m, peer: peer, wanted: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
 	l.extraHandshakes = rate.NewLimiter(1, 1)
-	l.openings = rate.NewLimiter(maxObserverStreams, maxObserverStreams)
 	l.ctx, l.stop = context.WithCancel(m.ctx)
 	l.silence = time.AfterFunc(time.Hour, l.onSilence)
 	l.silence.Stop()
@@ -78,11 +75,7 @@ func newLink(m *Mesh, peer Peer) *link {
 }
 
 func (l *link) mayUse(channel Channel) bool {
-	if l.peer.Observer {
-		return channel == Observers || channel == Charter || channel == History
-	}
-	private := channel == Book || channel == Flown
-	return !private || l.peer.Provider == l.mesh.config.Provider
+	return channel != Book || l.peer.Provider == l.mesh.config.Provider
 }
 
 func signal(c chan struct{}) {

@@ -15,8 +15,7 @@
 // Invariants:
 //
 //   - A message is delivered only under the name of the peer whose key its connection proved.
-//   - The Book and Flown channels carry nothing to or from another provider's node.
-//   - No message of an observer's is delivered, and no channel hears that it is down.
+//   - The Book channel carries nothing to or from another provider's node.
 //   - Posting and pushing never wait for a peer, and each peer's queue is bounded.
 package mesh
 
@@ -39,10 +38,8 @@ const (
 	maxQueueBytes     = 2 * (headerBytes + maxMessageBytes)
 	maxQueueMessages  = 1 << 15
 	maxStreamsPerPeer = 64
-	// An observer may have maxObserverStreams open, and open that many in a second.
-	maxObserverStreams = 16
-	maxHandshakes      = 1024
-	bufferBytes        = 16 << 10 // one TLS record
+	maxHandshakes     = 1024
+	bufferBytes       = 16 << 10 // one TLS record
 	// turnBytes is the most that a sender writes itself, and that is written before waiting for the kernel.
 	turnBytes = 64 << 10
 	// reusedBytes is the largest buffer that is kept for another message.
@@ -64,8 +61,6 @@ type Peer struct {
 	Addr     string // host:port to dial
 	Key      ed25519.PublicKey
 	Routed   bool // an administrator has chosen Addr, so no other is tried (elsewhere.go)
-	// Observer may only open a few streams, on the channels that lend what is public. It is never dialled.
-	Observer bool
 }
 
 // Config says who the local node is.
@@ -73,7 +68,7 @@ type Config struct {
 	Name     string
 	Provider string
 	Key      ed25519.PrivateKey
-	Listener net.Listener // plain TCP; the mesh closes it. An observer has none
+	Listener net.Listener // plain TCP; the mesh closes it
 	Logger   *slog.Logger // nil discards
 	Notice   []byte       // shown to whoever dials; may be nil
 }
@@ -100,11 +95,7 @@ type Mesh struct {
 
 // New starts a mesh that has no peers until SetPeers names them.
 func New(config Config) (*Mesh, error) {
-	var listening net.Addr
-	if config.Listener != nil {
-		listening = config.Listener.Addr()
-	}
-	certificate, err := newCertificate(config.Key, config.Notice, listening)
+	certificate, err := newCertificate(config.Key, config.Notice, config.Listener.Addr())
 	if err != nil {
 		return nil, err
 	}
@@ -117,9 +108,7 @@ func New(config Config) (*Mesh, error) {
 	for i := range m.networks {
 		m.networks[i].mesh, m.networks[i].channel = m, Channel(i)
 	}
-	if config.Listener != nil {
-		m.tasks.Go(m.accept)
-	}
+	m.tasks.Go(m.accept)
 	return m, nil
 }
 
@@ -156,13 +145,11 @@ func (m *Mesh) Network(channel Channel) *Network { return &m.networks[channel] }
 
 // Close breaks every connection and waits for running onMessage and onDown
 // callbacks to return.
-func (m *Mesh) Close() (err error) {
+func (m *Mesh) Close() error {
 	m.mu.Lock()
 	m.stop()
 	m.mu.Unlock()
-	if m.config.Listener != nil {
-		err = m.config.Listener.Close()
-	}
+	err := m.config.Listener.Close()
 	m.tasks.Wait()
 	return err
 }

@@ -11,7 +11,7 @@ import (
 // Channel keeps the users of one mesh apart. Its values are sent on the wire.
 type Channel uint8
 
-// The channels. Book and Flown are private: they carry nothing to or from a rival's node.
+// The channels. Book is private: it carries nothing to or from a rival's node.
 const (
 	Index Channel = iota
 	Book
@@ -21,8 +21,6 @@ const (
 	Charter
 	History
 	Releases
-	Observers
-	Flown
 	channelCount
 )
 

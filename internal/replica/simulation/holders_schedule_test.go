@@ -78,30 +78,7 @@ func (x *nemesis) isolate(n *node) {
 	x.partition(func(from, to *node) bool { return (from == n) != (to == n) })
 }
 
-// strikeWithoutWitness has notices begin and end around the other faults.
-func (x *nemesis) strikeWithoutWitness() {
-	x.heal()
-	start(x.all)
-	x.cutFromPool()
-	x.run(x.upTo(2 * time.Second))
-	if x.witness.bare = x.percent(30); !x.witness.bare {
-		x.cutFromPool(x.all...)
-	}
-	x.after(time.Second+x.upTo(5*time.Second), func() {
-		x.witness.bare = false
-		x.cutFromPool()
-	})
-	x.run(400*time.Millisecond + x.upTo(time.Second))
-	x.strikeBook()
-}
-
-func TestSchedulesOfABook(t *testing.T) { runSchedulesOfABook(t, (*nemesis).strikeBook) }
-
-func TestSchedulesOfABookThatLosesItsWitness(t *testing.T) {
-	runSchedulesOfABook(t, (*nemesis).strikeWithoutWitness)
-}
-
-func runSchedulesOfABook(t *testing.T, strike func(*nemesis)) {
+func TestSchedulesOfABook(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		t.Parallel()
@@ -111,7 +88,7 @@ func runSchedulesOfABook(t *testing.T, strike func(*nemesis)) {
 		x.verbose = effort.Replaying()
 		x.startAll()
 		x.startLoad(60 * time.Millisecond)
-		for end := x.now + 40*time.Second; x.now < end; strike(x) {
+		for end := x.now + 40*time.Second; x.now < end; x.strikeBook() {
 			x.run(x.upTo([]time.Duration{200 * time.Millisecond, 2 * time.Second, 6 * time.Second}[x.rand.IntN(3)]))
 		}
 		x.heal()

@@ -215,7 +215,7 @@ func TestAWholeBookNeedsNoPool(t *testing.T) {
 	w.requireProgress(2*time.Second, w.all)
 }
 
-func TestABookThatLosesANodeWithThePoolRefusesWritesAndProvesReads(t *testing.T) {
+func TestABookThatLacksANodeAndThePoolRefusesWritesAndProvesReads(t *testing.T) {
 	t.Parallel()
 	for _, leads := range []bool{false, true} {
 		t.Run(fmt.Sprint("the node led: ", leads), func(t *testing.T) {
@@ -226,8 +226,8 @@ func TestABookThatLosesANodeWithThePoolRefusesWritesAndProvesReads(t *testing.T)
 			for _, n := range w.all {
 				n.quiet = true
 			}
-			w.run(1500 * time.Millisecond)
 			w.cutFromPool(w.all...)
+			w.run(1500 * time.Millisecond)
 			gone.crash(true)
 			w.run(time.Second)
 			b.quiet = false
@@ -308,7 +308,7 @@ func TestABookFollowsThePoolIntoAnEraThatNoRecoveryUsed(t *testing.T) {
 	w.requireProgress(time.Second, w.all)
 }
 
-// A book must drop a node that dies together with two providers, before it can give notice, and a liar can undo what they log.
+// A book must drop a dead node while only three providers run, and a liar can undo what they log.
 func TestKnownIssueALiarAndAnOldDiskBesideAnAbsentNodeLoseABooksWrites(t *testing.T) {
 	w, a, b, c := newBook(t)
 	before, old := w.witness.holding, b.copyDisk(true)

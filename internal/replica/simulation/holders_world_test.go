@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -17,13 +16,9 @@ import (
 type witness struct {
 	holding   *wire.Holding
 	cutOff    map[*node]bool
-	cutAt     time.Duration
 	lateBy    time.Duration // added to the way there
 	petitions int
-	committed uint64        // the last entry that any node has committed
-	notice    ledger.Notice // after that entry
-	held      uint64        // the last of those that needed every holder
-	bare      bool          // the pool does not certify
+	committed uint64 // the last entry that any node has committed
 }
 
 // petition takes about as long as a clearance. While links lose messages it may fail, and land seconds later or never.
@@ -38,7 +33,7 @@ func (n *node) petition(p *wire.Petition) {
 		w.witness.holding = ledger.Witness(w.witness.holding, p)
 		w.witness.petitions++
 		w.logf("%s petitions %v, and the pool holds %v", n.name, p, w.witness.holding)
-		w.checkHolders()
+		w.checkHolders(0)
 	}
 	switch {
 	case p == nil:
@@ -58,7 +53,7 @@ func (n *node) petition(p *wire.Petition) {
 
 // cutFromPool leaves only the other nodes in touch with the pool.
 func (w *world) cutFromPool(nodes ...*node) {
-	w.witness.cutOff, w.witness.cutAt = map[*node]bool{}, w.now
+	w.witness.cutOff = map[*node]bool{}
 	for _, n := range nodes {
 		w.logf("cut %s off from the pool", n.name)
 		w.witness.cutOff[n] = true
@@ -73,29 +68,6 @@ func (n *node) watchPool() {
 	}
 }
 
-// watchWitness stands in for replica.Witness.
-func (n *node) watchWitness() {
-	n.later(100*time.Millisecond, n.watchWitness)
-	if w := &n.w.witness; w.cutOff != nil || w.bare {
-		lost := w.cutOff[n] && n.w.now-w.cutAt >= 500*time.Millisecond
-		n.do(func(c *core.Core) { c.SetWitnessing(!lost && !w.bare) })
-	}
-}
-
-func (w *witness) noteCommitted(e *ledger.Entry) {
-	if e.Index <= w.committed {
-		return
-	}
-	if w.committed = e.Index; w.notice != ledger.NoticeGiven {
-		w.held = e.Index
-	}
-	for stage := range ledger.NoticeGiven + 1 {
-		if bytes.Equal(e.Data, stage.Entry()) {
-			w.notice = stage
-		}
-	}
-}
-
 func (n *node) noteStored(writes []core.Write) {
 	for _, write := range writes {
 		for _, e := range write.Entries {
@@ -104,17 +76,18 @@ func (n *node) noteStored(writes []core.Write) {
 	}
 }
 
-// checkHolders demands that every node which the pool names has stored every committed entry, but for those under a notice that it has stored.
+// checkHolders demands that every node which the pool names has stored every committed entry.
 // A loss also takes an old disk and an absent node in that moment, which few schedules would draw.
-func (w *world) checkHolders() {
+func (w *world) checkHolders(committed uint64) {
+	w.witness.committed = max(w.witness.committed, committed)
 	if !w.trusted || w.judge.beyondBudget {
 		return
 	}
 	for _, n := range w.all {
 		number := fnv.New64a()
 		number.Write([]byte(n.name))
-		if n.stored < w.witness.held && slices.Contains(w.witness.holding.GetHolders(), number.Sum64()|1<<63) {
-			require.FailNow(w.t, "a holder lacks a committed entry", "%s has stored %d of %d", n.name, n.stored, w.witness.held)
+		if n.stored < w.witness.committed && slices.Contains(w.witness.holding.GetHolders(), number.Sum64()|1<<63) {
+			require.FailNow(w.t, "a holder lacks a committed entry", "%s has stored %d of %d", n.name, n.stored, w.witness.committed)
 		}
 	}
 }

@@ -92,8 +92,7 @@ func (j *judge) committed(n *node, e *ledger.Entry) {
 		require.FailNow(n.w.t, "two histories", "%s commits entry %d of term %d, but it was of term %d", n.name, e.Index, e.Term, first.Term)
 	}
 	j.history[e.Index] = e.Point
-	n.w.witness.noteCommitted(e)
-	n.w.checkHolders()
+	n.w.checkHolders(e.Index)
 }
 
 // applied checks that a command was proposed, and has one place and one verdict.
@@ -148,7 +147,7 @@ func (j *judge) alarmed(n *node, a core.Alarm) {
 	// To a seat, a leader whose links lose batches looks like one that censors.
 	// A snapshot that is signed under another charter is refused, and no one is blamed.
 	lapsed := a.Kind == core.AlarmBadSnapshot && a.Party == "" && n.w.newest != n.w.charter
-	mistrusted := (n.bad || n.trustedInDoubt) && strings.HasPrefix(a.Message, "--trust-disk is ignored")
+	mistrusted := n.bad && strings.HasPrefix(a.Message, "--trust-disk is ignored")
 	if !j.dishonest && a.Kind != core.AlarmCensorship && !lapsed && !mistrusted {
 		require.FailNow(n.w.t, "an alarm among honest nodes", "%s: %s", n.name, a.Message)
 	}
@@ -209,15 +208,11 @@ func (n *node) commit(id index.ID) *index.Commit {
 }
 
 func (n *node) submit(command index.Command) *fate {
-	return n.submitAs(func() core.Class { return core.Class(n.w.rand.IntN(2)) }, command)
-}
-
-func (n *node) submitAs(class func() core.Class, command index.Command) *fate {
 	w := n.w
 	f := &fate{party: n.party, sentAt: w.now}
 	data := append(binary.BigEndian.AppendUint64(nil, uint64(len(w.judge.commands))), index.Encode(command)...)
 	w.judge.commands = append(w.judge.commands, f)
-	n.do(func(c *core.Core) { _ = c.Submit(data, class(), f) })
+	n.do(func(c *core.Core) { _ = c.Submit(data, core.Class(w.rand.IntN(2)), f) })
 	return f
 }
 

@@ -29,11 +29,6 @@ func (m *mark) Store(value []byte)   { m.value = value }
 
 // node is a machine: its disk and mark, and perhaps a running process.
 type node struct {
-	// trustedInDoubt is set while it starts with --trust-disk after damage, for want of a sound copy. It may rightly refuse.
-	trustedInDoubt bool
-	// wasSetBack is set from when its disk is wiped or put back until it has caught up.
-	wasSetBack bool
-
 	w           *world
 	name, party string
 	fs          *vfs.MemFS
@@ -74,7 +69,6 @@ type process struct {
 	tasks       []func()
 	wakeAt      time.Duration
 	caughtUp    bool
-	discarded   bool // it began by setting its disk aside
 	barriers    []barrier
 	uncertified []shown          // what its machine has applied, and it does not yet call certified
 	trail       *charter.Charter // a newer one than saved, on a peer's word
@@ -96,7 +90,7 @@ func (n *node) start() {
 	n.saved = cmp.Or(n.saved, w.newest)
 	x, err := index.New(w.charter)
 	require.NoError(w.t, err)
-	p := &process{machine: &machine{Index: x, n: n}, discarded: n.resume != nil && n.resume.Discard}
+	p := &process{machine: &machine{Index: x, n: n}}
 	random := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
 	var boot core.Boot
 	cfg := host.Config{
@@ -124,7 +118,6 @@ func (n *node) start() {
 	n.later(time.Second, n.survey)
 	if w.trusted {
 		n.later(time.Second, n.watchPool)
-		n.watchWitness()
 	}
 }
 
@@ -221,7 +214,6 @@ func (n *node) do(event func(*core.Core)) {
 	if !n.bad && !p.caughtUp && p.core.CaughtUp() { // A disk that may fail has upkeep for this.
 		p.caughtUp = true
 		require.NoError(w.t, p.host.CaughtUp())
-		n.wasSetBack = false
 	}
 	if resume := out.Resume; resume != nil {
 		n.later(time.Second, func() {
@@ -352,9 +344,9 @@ func (n *node) sendSnapshot(f core.Fetch, q host.Question, to *node) []byte {
 	case n.mender != nil:
 		n.excuses(n.mender.SendSnapshot(&out, q))
 	case n.up() && f.Party != "":
-		n.excusesSending(n.host.SendSnapshot(&out, to.party, q))
+		n.excuses(n.host.SendSnapshot(&out, to.party, q))
 	case n.up():
-		n.excusesSending(n.host.SendSnapshot(&out, "", q))
+		n.excuses(n.host.SendSnapshot(&out, "", q))
 	}
 	stream := out.Bytes()
 	if n.serves != nil && len(stream) > 0 {

@@ -295,19 +295,6 @@ func TestKnownIssueAProviderThatWasAwayForMinutesNeedsThreeOthers(t *testing.T) 
 	known.Issue(t, w.serves(w.all[0]), "three providers wait for %s", w.all[0].status().Waiting)
 }
 
-// The same disks could be found after TestAProviderThatWasAwayResumesWithAnyTwoOthers, had those two lost theirs.
-func TestKnownIssueAPowerCutSoonAfterAProviderHasGoneStopsThePool(t *testing.T) {
-	effort.NeedsFull(t)
-	w := newPatientPool(t, 1, fifteen)
-	w.stopParty("c")
-	w.run(12 * time.Second)
-	start(w.cutPower())
-	served, waiting := w.serves(w.all[0]), w.all[0].status().Waiting
-	w.startAll()
-	w.requireWhole()
-	known.Issue(t, served, "four providers wait for %s", waiting)
-}
-
 // If they went on, the same disks could be found as after a plain power cut in which c0 is lost.
 func TestKnownIssueAMirrorThatFailsWithTwoProvidersStopsThePool(t *testing.T) {
 	w := newPatientPool(t, 1, fifteen)

@@ -99,7 +99,6 @@ func (x *nemesis) harmMirrors() {
 
 // setBack gives a stopped node an empty disk or an old one.
 func (x *nemesis) setBack(n *node) {
-	n.wasSetBack = true
 	n.fs = vfs.NewCrashableMem()
 	if backup := x.backups[n]; backup != nil && x.percent(70) {
 		n.fs = backup
@@ -231,17 +230,10 @@ func runSchedule(t *testing.T, seed uint64, verbose bool, more ...func(*nemesis)
 }
 
 // eachSeed runs one seed for every oneIn that TestSchedules runs, which AIRPACT_SEEDS may set.
-// Half as many again have the product's wait before a vacancy.
 func eachSeed(t *testing.T, oneIn uint64, run func(*testing.T, uint64)) {
 	count, err := strconv.ParseUint(cmp.Or(os.Getenv("AIRPACT_SEEDS"), effort.Pick("4", "24", "3000")), 10, 64)
 	require.NoError(t, err)
 	effort.EachSeed(t, (count+oneIn-1)/oneIn, run)
-	if effort.Replaying() || count < 2*oneIn {
-		return
-	}
-	for i := range count / oneIn / 2 {
-		t.Run(strconv.FormatUint(firstPatientSeed+i, 10), func(t *testing.T) { run(t, firstPatientSeed+i) })
-	}
 }
 
 func TestSchedules(t *testing.T) {

@@ -84,18 +84,12 @@ type world struct {
 	witness  witness
 }
 
-// firstPatientSeed starts a range of seeds whose worlds vacate a seat as late as the product does.
-const firstPatientSeed = 1_000_000_000_000_000
-
 func newWorld(t *testing.T, seed uint64, s shape) *world {
 	t.Helper()
 	w := &world{
 		shape: s, t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: core.Epoch, byName: map[string]*node{},
 		rosters: map[uint64]*ledger.Roster{}, verdicts: verdicts{}, vacateAfter: 6 * time.Second,
 		cut: map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
-	}
-	if seed >= firstPatientSeed && seed < 2*firstPatientSeed {
-		w.vacateAfter = 0
 	}
 	w.verbose = os.Getenv("AIRPACT_SEED") != ""
 	var providers []charter.Provider

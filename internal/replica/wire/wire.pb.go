@@ -373,8 +373,6 @@ type Status struct {
 	Names             bool                   `protobuf:"varint,121,opt,name=names,proto3" json:"names,omitempty"`                                                 // it has had the pool name the receiver as a holder
 	Blocked           bool                   `protobuf:"varint,122,opt,name=blocked,proto3" json:"blocked,omitempty"`                                             // it lacks both a holder and the pool
 	Lacking           bool                   `protobuf:"varint,123,opt,name=lacking,proto3" json:"lacking,omitempty"`                                             // the sender's disk is known to have lost entries
-	HasNotice         bool                   `protobuf:"varint,124,opt,name=has_notice,json=hasNotice,proto3" json:"has_notice,omitempty"`                        // for a recovering receiver: the book may have committed entries without the sender
-	NoticeStands      bool                   `protobuf:"varint,125,opt,name=notice_stands,json=noticeStands,proto3" json:"notice_stands,omitempty"`               // the sender is a seat that has committed the book's notice, and lacks its end
 	SyncedTenure      uint64                 `protobuf:"varint,80,opt,name=synced_tenure,json=syncedTenure,proto3" json:"synced_tenure,omitempty"`                // for a recovering receiver: the term of its tenure, as the sender has synced it
 	CertifiedOpening  uint64                 `protobuf:"fixed64,81,opt,name=certified_opening,json=certifiedOpening,proto3" json:"certified_opening,omitempty"`   // from the chain of certified_term's first entry, or zero if the sender cannot tell
 	DisownsOpening    uint64                 `protobuf:"fixed64,82,opt,name=disowns_opening,json=disownsOpening,proto3" json:"disowns_opening,omitempty"`         // the receiver's certified_opening that goes with disowns
@@ -793,20 +791,6 @@ func (x *Status) GetBlocked() bool {
 func (x *Status) GetLacking() bool {
 	if x != nil {
 		return x.Lacking
-	}
-	return false
-}
-
-func (x *Status) GetHasNotice() bool {
-	if x != nil {
-		return x.HasNotice
-	}
-	return false
-}
-
-func (x *Status) GetNoticeStands() bool {
-	if x != nil {
-		return x.NoticeStands
 	}
 	return false
 }
@@ -1984,7 +1968,6 @@ type Payload struct {
 	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Checkpoint    *Checkpoint            `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Opening       *Opening               `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`
-	Notice        *uint32                `protobuf:"varint,4,opt,name=notice,proto3,oneof" json:"notice,omitempty"` // in a book: the stage that its notice enters
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2038,13 +2021,6 @@ func (x *Payload) GetOpening() *Opening {
 		return x.Opening
 	}
 	return nil
-}
-
-func (x *Payload) GetNotice() uint32 {
-	if x != nil && x.Notice != nil {
-		return *x.Notice
-	}
-	return 0
 }
 
 // Batch is one node's signed commands.
@@ -2543,7 +2519,6 @@ type Ledger struct {
 	Chains        []uint64   `protobuf:"fixed64,5,rep,packed,name=chains,proto3" json:"chains,omitempty"` // 64 bits for each recent entry, oldest first
 	Terms         []*Point   `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`            // where recent terms began
 	Holdings      []*Holding `protobuf:"bytes,20,rep,name=holdings,proto3" json:"holdings,omitempty"`     // sorted by party
-	Notice        uint32     `protobuf:"varint,21,opt,name=notice,proto3" json:"notice,omitempty"`        // of a book: the stage of its notice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2625,13 +2600,6 @@ func (x *Ledger) GetHoldings() []*Holding {
 		return x.Holdings
 	}
 	return nil
-}
-
-func (x *Ledger) GetNotice() uint32 {
-	if x != nil {
-		return x.Notice
-	}
-	return 0
 }
 
 // Snapshot heads a stored or transferred snapshot.
@@ -2729,7 +2697,6 @@ type State struct {
 	ForfeitedAt       uint64                 `protobuf:"varint,34,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`               // as in Status
 	Notices           []*Notice              `protobuf:"bytes,40,rep,name=notices,proto3" json:"notices,omitempty"`                                           // this party's, and those of rivals that stand
 	NoticeGivenAt     uint64                 `protobuf:"varint,41,opt,name=notice_given_at,json=noticeGivenAt,proto3" json:"notice_given_at,omitempty"`       // the newest member id under which this seat's notice is given, or zero
-	CheckedIn         uint64                 `protobuf:"varint,42,opt,name=checked_in,json=checkedIn,proto3" json:"checked_in,omitempty"`                     // the last term in which this disk was known to be its node's latest
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2925,13 +2892,6 @@ func (x *State) GetNoticeGivenAt() uint64 {
 	return 0
 }
 
-func (x *State) GetCheckedIn() uint64 {
-	if x != nil {
-		return x.CheckedIn
-	}
-	return 0
-}
-
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3025,7 +2985,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd1\x11\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\x8d\x11\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -3091,10 +3051,7 @@ const file_wire_proto_rawDesc = "" +
 	"\adecides\x18x \x01(\bR\adecides\x12\x14\n" +
 	"\x05names\x18y \x01(\bR\x05names\x12\x18\n" +
 	"\ablocked\x18z \x01(\bR\ablocked\x12\x18\n" +
-	"\alacking\x18{ \x01(\bR\alacking\x12\x1d\n" +
-	"\n" +
-	"has_notice\x18| \x01(\bR\thasNotice\x12#\n" +
-	"\rnotice_stands\x18} \x01(\bR\fnoticeStands\x12#\n" +
+	"\alacking\x18{ \x01(\bR\alacking\x12#\n" +
 	"\rsynced_tenure\x18P \x01(\x04R\fsyncedTenure\x12+\n" +
 	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
 	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\x12\x1f\n" +
@@ -3199,15 +3156,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x03low\x18\x01 \x01(\v2\x15.airpact.replica.HeadR\x03low\x12)\n" +
 	"\x04high\x18\x02 \x01(\v2\x15.airpact.replica.HeadR\x04high\x12\x14\n" +
 	"\x05chain\x18\x03 \x01(\fR\x05chain\x120\n" +
-	"\aentries\x18\x04 \x03(\v2\x16.airpact.replica.EntryR\aentries\"\xd0\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x16.airpact.replica.EntryR\aentries\"\xa8\x01\n" +
 	"\aPayload\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.airpact.replica.BatchR\x05batch\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1b.airpact.replica.CheckpointR\n" +
 	"checkpoint\x122\n" +
-	"\aopening\x18\x03 \x01(\v2\x18.airpact.replica.OpeningR\aopening\x12\x1b\n" +
-	"\x06notice\x18\x04 \x01(\rH\x00R\x06notice\x88\x01\x01B\t\n" +
-	"\a_notice\"\xb6\x01\n" +
+	"\aopening\x18\x03 \x01(\v2\x18.airpact.replica.OpeningR\aopening\"\xb6\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -3246,7 +3201,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"/\n" +
 	"\aSession\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xcd\x02\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb5\x02\n" +
 	"\x06Ledger\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.airpact.replica.SeatR\x05seats\x121\n" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.airpact.replica.SeatR\boutgoing\x12\x19\n" +
@@ -3254,13 +3209,12 @@ const file_wire_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x03(\v2\x18.airpact.replica.SessionR\bsessions\x12\x16\n" +
 	"\x06chains\x18\x05 \x03(\x06R\x06chains\x12,\n" +
 	"\x05terms\x18\x06 \x03(\v2\x16.airpact.replica.PointR\x05terms\x124\n" +
-	"\bholdings\x18\x14 \x03(\v2\x18.airpact.replica.HoldingR\bholdings\x12\x16\n" +
-	"\x06notice\x18\x15 \x01(\rR\x06notice\"\xc3\x01\n" +
+	"\bholdings\x18\x14 \x03(\v2\x18.airpact.replica.HoldingR\bholdings\"\xc3\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xb6\x06\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x97\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -3285,9 +3239,7 @@ const file_wire_proto_rawDesc = "" +
 	"\bsound_in\x18! \x01(\x04R\asoundIn\x12!\n" +
 	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\x121\n" +
 	"\anotices\x18( \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12&\n" +
-	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\x12\x1d\n" +
-	"\n" +
-	"checked_in\x18* \x01(\x04R\tcheckedIn\"\x8d\x01\n" +
+	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -3409,7 +3361,6 @@ func file_wire_proto_init() {
 	if File_wire_proto != nil {
 		return
 	}
-	file_wire_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

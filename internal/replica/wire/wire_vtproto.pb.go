@@ -342,30 +342,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NoticeStands {
-		i--
-		if m.NoticeStands {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.HasNotice {
-		i--
-		if m.HasNotice {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.Lacking {
 		i--
 		if m.Lacking {
@@ -2006,11 +1982,6 @@ func (m *Payload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Notice != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Notice))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Opening != nil {
 		size, err := m.Opening.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2503,13 +2474,6 @@ func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Notice != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Notice))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if len(m.Holdings) > 0 {
 		for iNdEx := len(m.Holdings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holdings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2688,13 +2652,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CheckedIn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedIn))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.NoticeGivenAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeGivenAt))
@@ -3302,12 +3259,6 @@ func (m *Status) SizeVT() (n int) {
 	if m.Lacking {
 		n += 3
 	}
-	if m.HasNotice {
-		n += 3
-	}
-	if m.NoticeStands {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3709,9 +3660,6 @@ func (m *Payload) SizeVT() (n int) {
 		l = m.Opening.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Notice != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Notice))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3934,9 +3882,6 @@ func (m *Ledger) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Notice != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Notice))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4056,9 +4001,6 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.NoticeGivenAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NoticeGivenAt))
-	}
-	if m.CheckedIn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6402,46 +6344,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lacking = bool(v != 0)
-		case 124:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasNotice", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasNotice = bool(v != 0)
-		case 125:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NoticeStands", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NoticeStands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9052,26 +8954,6 @@ func (m *Payload) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Notice = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10440,25 +10322,6 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
-			}
-			m.Notice = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Notice |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11195,25 +11058,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NoticeGivenAt |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedIn", wireType)
-			}
-			m.CheckedIn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CheckedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -48,9 +48,6 @@ type Config struct {
 	Pool pool.Options
 	// Binary is the program that nodes run; by default this process's.
 	Binary string
-	// Observer adds an observer, whose queries are judged too. It is off because it is one more process and an amendment
-	// in every run. Set it after a change to replication. See journal/observers.md.
-	Observer bool
 	// Outside is a running pool to load instead. Its faults are someone else's to make.
 	Outside []client.PoolProvider
 	// Progress gets a line for each fault.
@@ -70,10 +67,8 @@ type Result struct {
 	// Hiccup is the longest time for which the machine did not run the clients.
 	Hiccup Stall
 	Check  *check.Report
-	// ObstacleAnswers counts the answers about restrictions, hazards, closures, standard intents and service areas that were judged.
+	// ObstacleAnswers counts the answers about restrictions, hazards, closures and standard intents that were judged.
 	ObstacleAnswers int
-	// Exits counts the drones that were caught, and got out.
-	Exits int
 	// RevokedUses counts the 401s after a revocation was answered, and LateWrites the overtaken writes to subscriptions that did not land.
 	RevokedUses, LateWrites int
 	// RevokedPasses counts the 401s for passes that a revoked credential had read.
@@ -82,20 +77,10 @@ type Result struct {
 	SharedQueries int
 	// ZoneAnswers counts the queries beside imports of geozones, and Timelines the timelines, that were judged.
 	ZoneAnswers, Timelines int
-	// ReportsTaken counts the answered reports of the flown tracks that were judged, and ReportsShown those that the tracks had.
-	ReportsTaken, ReportsShown int
-	// ActivityReports counts the providers whose report of the run's activity was judged.
-	ActivityReports int
-	// Observed counts the queries that the observer answered.
-	Observed int
-	// Detours counts the flights that took one, and then repeated their request.
-	Detours int
 	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
 	Recalled, NoRecords int
 	// Tiers counts the answers that could have had only one tier, and ProgressShown the nodes that had to clear a flight under faults.
 	Tiers, ProgressShown int
-	// ShiftedQueues counts the queues of flights that were shifted both ways and cancelled, and Missions those that were read back.
-	ShiftedQueues, Missions int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -108,20 +93,12 @@ func (r *Result) OK() bool { return len(r.Failures) == 0 && r.Check.OK() }
 func (r *Result) String() string {
 	lines := append([]string{
 		r.Check.String(),
-		fmt.Sprintf("judged %d answers about restrictions, hazards, closures, standard intents and service areas, and %d shared queries",
-			r.ObstacleAnswers, r.SharedQueries),
-		fmt.Sprintf("%d drones left a restriction, a crewed aircraft's envelope or a higher priority", r.Exits),
+		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
-		fmt.Sprintf("judged %d reports of activity, and flown tracks that showed %d reports of %d answered", r.ActivityReports, r.ReportsShown, r.ReportsTaken),
-		fmt.Sprintf("%d flights took a detour and repeated their request", r.Detours),
 		fmt.Sprintf("judged %d tiers, and %d times a node cleared a flight while faults were held for it", r.Tiers, r.ProgressShown),
-		fmt.Sprintf("shifted %d queues of flights, and read %d missions", r.ShiftedQueues, r.Missions),
 	}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String(), fmt.Sprint("longest stall at one node while the machine was calm: ", r.CalmStall.Round(beat)))
-	if r.Observed > 0 {
-		lines = append(lines, fmt.Sprintf("judged %d queries at an observer", r.Observed))
-	}
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
 	}
@@ -142,9 +119,8 @@ type run struct {
 	recorder  *check.Recorder
 	providers []*provider
 	past      *past
-	cluster   *cluster  // nil for an outside pool
-	observer  *observer // nil without one
-	shared    bool      // the pool held reservations before the run
+	cluster   *cluster // nil for an outside pool
+	shared    bool     // the pool held reservations before the run
 }
 
 // Run makes one run. Its error means that the run could not be made; what the
@@ -154,7 +130,6 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Pool = withFarPolygon(config.Pool)
 	temporary := config.Pool.Dir == ""
 	if temporary {
 		if config.Pool.Dir, err = os.MkdirTemp("", fmt.Sprintf("airpact-chaos-%d-", config.Seed)); err != nil {
@@ -170,9 +145,6 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	}
 	history := r.recorder.History()
 	result = r.journal.result(config.Seed)
-	if r.observer != nil {
-		result.Observed = int(r.observer.answers.Load())
-	}
 	history.SetFaults(check.Faults{Isolated: r.journal.isolated, Down: r.journal.down, Lying: r.journal.lying, Certifying: r.journal.certifying})
 	result.Check = check.Judge(history, check.Options{Shared: r.shared, Faults: history.Faults()})
 	if result.OK() && temporary {
@@ -188,9 +160,6 @@ func (c *Config) validate() ([]kind, error) {
 	}
 	if c.Outside != nil && (len(c.Outside) == 0 || slices.ContainsFunc(c.Outside, func(p client.PoolProvider) bool { return len(p.Region) < 3 })) {
 		return nil, errors.New("the pool must list its providers, each with a region")
-	}
-	if c.Outside != nil && c.Observer {
-		return nil, errors.New("an observer can be added only to a pool that the run starts")
 	}
 	if c.Scale != 0 {
 		if err := c.load().Validate(); err != nil {
@@ -220,12 +189,6 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 		}
 		defer r.cluster.stop()
 		described = r.cluster.pool.Describe().Providers
-	}
-	if r.Observer {
-		if r.observer, err = r.startObserver(ctx); err != nil {
-			return fmt.Errorf("start the observer: %w", err)
-		}
-		defer r.observer.kill()
 	}
 	for i, p := range described {
 		connected, err := connect(ctx, p, r.recorder, r.journal)
@@ -260,15 +223,8 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	if err := r.readBack(ctx, street, streams); err != nil && ctx.Err() == nil {
 		r.journal.fail("no progress", "once healed: %v", err)
 	}
-	if r.observer != nil {
-		r.observer.inspect(ctx, street)
-	}
 	if r.cluster != nil {
 		r.past.recallOnceHealed(ctx, r.cluster.snapshots())
-		r.past.compareActivity(ctx)
-		if r.observer != nil {
-			r.observer.recall(ctx, r.past)
-		}
 		r.cluster.inspect(ctx)
 		r.cluster.awaitRightTime(ctx)
 		if r.draws("restore") {
@@ -306,9 +262,6 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	}
 	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
 	traffic.Go(func() { r.past.recall(ctx, stop) })
-	if r.observer != nil {
-		traffic.Go(func() { r.observer.watch(ctx, s, stop) })
-	}
 	// These take every verdict for final, and a liar can undo a bare majority's.
 	var trusting sync.WaitGroup
 	honest := make(chan struct{})
@@ -316,11 +269,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	trusting.Go(func() { s.share(ctx, honest, r.journal) })
 	trusting.Go(func() { r.past.record(ctx, honest) })
 	trusting.Go(func() { s.reimport(ctx, honest, r.journal) })
-	trusting.Go(func() { s.goRound(ctx, honest, r.journal) })
-	trusting.Go(func() { s.leave(ctx, honest, r.journal) })
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
-	trusting.Go(func() { s.fetchMissions(ctx, honest, r.journal) })
-	trusting.Go(func() { s.shiftQueues(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.assure(ctx, honest, r.journal) })
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/admin/pool"
-	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // amendPatience is how long a change is tried beside other faults, which may leave no majority for it.
@@ -38,7 +37,7 @@ func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 	}
 	if amend {
 		c.journal.fault("amend the charter, signed by %v", signers)
-		err = c.amend(ctx, m, signers, func(next *charter.Charter) { next.Quotas.StoredMiB++ })
+		err = c.amend(ctx, m, signers)
 	} else {
 		c.journal.fault("replace the key of %s", m.ID)
 		err = m.RotateKey(ctx)
@@ -48,13 +47,13 @@ func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 	}
 }
 
-func (c *cluster) amend(ctx context.Context, proposer *pool.Member, signers []string, edit func(*charter.Charter)) error {
+func (c *cluster) amend(ctx context.Context, proposer *pool.Member, signers []string) error {
 	present, err := proposer.Charter(ctx)
 	if err != nil {
 		return err
 	}
 	amendment := present.Propose()
-	edit(amendment.Charter)
+	amendment.Charter.Quotas.StoredMiB++
 	for _, id := range signers {
 		m, err := c.member(id)
 		if err != nil {

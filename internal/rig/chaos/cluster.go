@@ -27,7 +27,6 @@ type cluster struct {
 	network   *link.Network
 	journal   *journal
 	seed      uint64
-	store     *store // nil unless the run draws restores
 
 	// Of the present round.
 	random  *rand.Rand
@@ -38,8 +37,7 @@ type cluster struct {
 	lost    map[string]func()     // so does each of these, by provider
 	clocked bool                  // some provider's clock is wrong
 	// sound has the nodes that were ready when it began, and have not been harmed since.
-	sound   map[*pool.Node]*client.Status
-	notices map[*pool.Node]notice
+	sound map[*pool.Node]*client.Status
 	// lasting says to keep its faults until the nodes that should clear flights have.
 	lasting bool
 	// endNoMajority is set while the faults may leave no majority.
@@ -47,8 +45,6 @@ type cluster struct {
 
 	// damaged holds the nodes whose disks were harmed since the pool was last whole.
 	damaged []*pool.Node
-	// startedAt is when each node was last started after a kill.
-	startedAt map[*pool.Node]time.Time
 	// backups has a backup of some providers' books.
 	backups map[string][]byte
 	// endMisdated is set from when a clock is moved until the pool is whole again.
@@ -68,7 +64,7 @@ type rule func(from, to *pool.Node) link.Condition
 
 func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, err error) {
 	c := &cluster{
-		network: link.New(), journal: j, seed: config.Seed, startedAt: map[*pool.Node]time.Time{},
+		network: link.New(), journal: j, seed: config.Seed,
 		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){}, backups: map[string][]byte{},
 	}
 	if config.Binary == "" {
@@ -84,11 +80,6 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 			c.stop()
 		}
 	}()
-	if config.draws("restore") {
-		if c.store, err = newStore(filepath.Join(c.pool.Dir, "shipped")); err != nil {
-			return nil, err
-		}
-	}
 	for _, n := range c.pool.Nodes {
 		if !slices.Contains(c.providers, n.Provider) {
 			c.providers = append(c.providers, n.Provider)
@@ -109,7 +100,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 
 // connect prepares a node's folder for the run.
 func (c *cluster) connect(n *pool.Node) error {
-	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0), c.store.receiveFrom(n))
+	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0))
 }
 
 // route makes a node, which the network knows by the given name, dial its peers through proxies.
@@ -180,7 +171,6 @@ func (c *cluster) start(nodes ...*pool.Node) {
 				delete(c.lost, n.Provider)
 			}
 			delete(c.killed, n)
-			c.startedAt[n] = time.Now()
 			c.must(n.Start())
 		}
 	}

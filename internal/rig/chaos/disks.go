@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -154,9 +153,6 @@ func (c *cluster) upsetDisks(ctx context.Context) {
 	nodes := c.side(ctx)
 	fault := oneOf(c.random, "read-error", "write-error", "sync-error", "hang", "slow "+c.between(20*time.Millisecond, 900*time.Millisecond).String())
 	c.journal.fault("give the disks of %v the fault %q", names(nodes), fault)
-	if strings.HasPrefix(fault, "slow ") {
-		c.undo = append(c.undo, c.journal.open(&c.journal.slowDisks, ""))
-	}
 	for _, n := range nodes {
 		c.must(setFile(n, diskFile, fault))
 		delete(c.sound, n)

@@ -63,9 +63,7 @@ func allKinds() []kind {
 		{"bare-majority", (*cluster).leaveBareMajority, untouchedPool},
 		{"seat-lost", (*cluster).loseSeatInPowerCut, untouchedPool},
 		{"away", (*cluster).returnToBareMajority, untouchedPool},
-		{"fewest", (*cluster).loseMirrorsAndProviders, untouchedPool},
 		{"twins", (*cluster).runTwins, untouchedPool},
-		{"remove", (*cluster).removeProvider, untouchedPool},
 	}
 }
 
@@ -89,16 +87,17 @@ const longHold = 3 * time.Second
 
 // torment makes rounds of one to three faults at once until the deadline, and leaves the pool healed.
 // It deals the kinds like cards, so that even a short run meets many.
-// Twins and removals come no sooner than liesFrom, and are then dealt next.
+// Twins come no sooner than liesFrom, and are then dealt next.
 func (c *cluster) torment(ctx context.Context, kinds []kind, liesFrom, deadline time.Time) {
-	endsParts := func(k kind) bool { return k.name == "twins" || k.name == "remove" }
-	late := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return !endsParts(k) })
-	kinds = slices.DeleteFunc(slices.Clone(kinds), endsParts)
+	var twins []kind
+	if i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == "twins" }); i >= 0 {
+		twins, kinds = kinds[i:i+1], slices.Concat(kinds[:i], kinds[i+1:])
+	}
 	dealer := rand.New(rand.NewPCG(c.seed, 0))
 	var deck []kind
 	for round := uint64(1); time.Now().Before(deadline) && pause(ctx, time.Duration(dealer.Int64N(int64(1500*time.Millisecond)))); round++ {
-		if len(late) > 0 && !time.Now().Before(liesFrom) {
-			deck, kinds, late = slices.Concat(late, deck), slices.Concat(kinds, late), nil
+		if twins != nil && !time.Now().Before(liesFrom) {
+			deck, kinds, twins = slices.Concat(twins, deck), slices.Concat(kinds, twins), nil
 		}
 		if len(deck) == 0 {
 			deck = shuffled(dealer, kinds)
@@ -116,9 +115,7 @@ func (c *cluster) torment(ctx context.Context, kinds []kind, liesFrom, deadline 
 		c.noteSound(c.statuses(ctx))
 		for _, k := range hand {
 			k.make(c, ctx)
-			c.noteNotices(time.Now())
 			pause(ctx, c.between(0, 600*time.Millisecond))
-			c.noteNotices(time.Now())
 		}
 		if c.lasting || hold >= longHold {
 			c.demandProgress(ctx, hold)

@@ -47,18 +47,12 @@ type journal struct {
 	misdated   []check.Outage // from when a clock was moved until the pool was whole again
 	cleared    []time.Time
 	clearedAt  map[string]time.Time // the latest, by node
-	newestSent time.Time            // of the probes that have been cleared
-	crawls     []check.Outage       // times of over clockSlack within which no probe was both sent and cleared
-	slowDisks  []check.Outage
 	calmStall  time.Duration
 	assured    []assured
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
-	exits                                                                                           int
-	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries, shiftedQueues, missions int
-	reportsTaken, reportsShown, activityReports                                                     int
-	detours                                                                                         int
-	zoneAnswers, timelines, recalled, noRecords, progressShown                                      int
+	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries int
+	zoneAnswers, timelines, recalled, noRecords, progressShown             int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -197,11 +191,8 @@ func (j *journal) result(seed uint64) *Result {
 	r := &Result{
 		Tiers: tiers, ProgressShown: j.progressShown, CalmStall: j.calmStall,
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
-		Exits:           j.exits,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, RevokedPasses: j.revokedPasses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
-		ShiftedQueues: j.shiftedQueues, Missions: j.missions,
-		ReportsTaken: j.reportsTaken, ReportsShown: j.reportsShown, ActivityReports: j.activityReports,
-		Detours: j.detours, ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
+		ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {

@@ -73,24 +73,3 @@ func TestHistoryIsExcusedOnlyNearAWrongClockOrAStall(t *testing.T) {
 		require.Equal(t, well, j.wellDated(second(at)), at)
 	}
 }
-
-func TestSlowDisksExcuseHistoryOnlyWhileEveryProbeWaitsOverTwoSeconds(t *testing.T) {
-	for _, c := range []struct {
-		burstEvery float64
-		slowDisks  []check.Outage
-		well       bool
-	}{{1.5, outage("", 10, 13), false}, {0.9, outage("", 10, 13), true}, {1.5, outage("", 20, 23), true}} {
-		j := newJournal(nil)
-		j.from, j.to, j.slowDisks = second(0), second(30), c.slowDisks
-		for tenth := range 300 {
-			sent := float64(tenth) / 10
-			at := sent
-			if sent >= 10 { // The first burst has one probe, and the second all that came meanwhile.
-				at = max(sent, 10+c.burstEvery*float64(min(tenth-99, 2)))
-			}
-			j.noteCleared("a-1", second(sent), second(at))
-		}
-		require.Equal(t, c.well, j.wellDated(second(11)), "%+v", c)
-		require.True(t, j.wellDated(second(7)) && j.wellDated(second(16)))
-	}
-}

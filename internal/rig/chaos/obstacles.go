@@ -24,7 +24,7 @@ const (
 	closureAhead = 29 * 24 * time.Hour
 )
 
-// obstacle is a restriction, a hazard, a region's closure, a pad or a standard intent. The
+// obstacle is a restriction, a hazard, a region's closure or a standard intent. The
 // checker does not follow these, so each kind is raised and lifted in a sequence of its own,
 // outside the history. Between the two verdicts every answer is known.
 type obstacle struct {
@@ -32,7 +32,7 @@ type obstacle struct {
 	raise, lift func(context.Context) error
 	// barred is a volume that only this obstacle blocks.
 	barred client.Volume
-	// region is set for a closure or a pad, which no query shows and which flags nothing.
+	// region is set for a closure, which no query shows and which flags nothing.
 	region string
 	// id is set for an intent, which is a reservation among others and flags nothing.
 	id string
@@ -48,7 +48,7 @@ type wrongAnswer struct{ error }
 func (s *street) obstruct(ctx context.Context, stop <-chan struct{}, j *journal) {
 	var lanes sync.WaitGroup
 	defer lanes.Wait()
-	repeat := func(round func(n int) (kind string, judged int, wrong error)) {
+	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure, s.intent, s.groundedIntent} {
 		lanes.Go(func() {
 			for n := 0; ; n++ {
 				select {
@@ -56,30 +56,15 @@ func (s *street) obstruct(ctx context.Context, stop <-chan struct{}, j *journal)
 					return
 				case <-time.After(lookEvery):
 				}
-				kind, judged, err := round(n)
+				o := draw(n)
+				judged, err := o.try(ctx, s.providers[1+rand.IntN(len(s.providers)-1)].unrecorded)
 				if err != nil {
-					j.fail(kind, "by %s: %v", time.Now().UTC().Format(timeLayout), err)
+					j.fail(o.kind, "by %s: %v", time.Now().UTC().Format(timeLayout), err)
 				}
 				j.locked(func() { j.obstacleAnswers += judged })
 			}
 		})
 	}
-	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure, s.pads(), s.intent, s.groundedIntent} {
-		repeat(func(n int) (string, int, error) {
-			o := draw(n)
-			judged, err := o.try(ctx, s.providers[1+rand.IntN(len(s.providers)-1)].unrecorded)
-			return o.kind, judged, err
-		})
-	}
-	repeat(func(n int) (string, int, error) { // It blocks nothing, but like an intent it needs each provider's issuer.
-		judged, err := s.serviceArea(ctx, n)
-		return "service area", judged, err
-	})
-	repeat(func(n int) (string, int, error) { // Its drone raises a hazard, and ends it.
-		taken, shown, err := s.flownTrack(ctx, n)
-		j.locked(func() { j.reportsTaken, j.reportsShown = j.reportsTaken+taken, j.reportsShown+shown })
-		return "flown track", 0, err
-	})
 }
 
 // away is a volume that begins now, in a lane, at an altitude that no recent round has used.
@@ -110,16 +95,8 @@ func (s *street) restriction(round int) obstacle {
 			}
 		}
 	}}
-	list := view{"the list of restrictions", func(ctx context.Context) (bool, error) {
-		for r, err := range s.providers[rand.IntN(len(s.providers))].unrecorded.Restrictions(ctx, "") {
-			if err != nil || r.ID == id {
-				return err == nil, err
-			}
-		}
-		return false, nil
-	}}
 	return obstacle{
-		kind: "restriction", barred: barred, reads: []view{list}, filings: []view{admission},
+		kind: "restriction", barred: barred, filings: []view{admission},
 		raise: func(ctx context.Context) error {
 			_, err := authority.PutRestriction(ctx, id, "", client.RestrictionRequest{Volumes: []client.Volume{barred}})
 			return err
@@ -155,10 +132,9 @@ func (s *street) closure(round int) obstacle {
 			return err
 		}
 	}
-	below := []int{101, 1}[round%2] // The most must let an emergency in, and the least must keep an ordinary plan out.
 	return obstacle{
-		kind: "closure", barred: barred, region: p.ID, filings: []view{s.passesEmergency(barred)},
-		raise: set(client.Closure{Start: barred.Start, End: barred.End, BelowPriority: below}), lift: set(),
+		kind: "closure", barred: barred, region: p.ID,
+		raise: set(client.Closure{Start: barred.Start, End: barred.End, BelowPriority: 1}), lift: set(),
 	}
 }
 
@@ -241,8 +217,8 @@ func (o obstacle) views(ctx context.Context, c *client.Client) (reads []view, fi
 		err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: area}}, &found)
 		return err == nil && among(found.Reservations), err
 	}})
-	if reads = append(reads, o.reads...); o.id != "" {
-		return reads, filing, func() {}
+	if o.id != "" {
+		return append(reads, o.reads...), filing, func() {}
 	}
 	id := uuid.NewString()
 	if _, err := c.File(ctx, id, planOf(upper)); err == nil {

@@ -113,3 +113,24 @@ func (c *cluster) demandProgressOf(ctx context.Context, before map[*pool.Node]*c
 	c.demandProgress(ctx, 0)
 	clear(c.sound)
 }
+
+// canGiveNotice reports whether a seat is sure to be able to count toward a bare majority. It is
+// if it reaches two sound mirrors of its own, or of a provider that has no sound seat.
+func (c *cluster) canGiveNotice(seat *pool.Node, apart func(a, b *pool.Node) bool) bool {
+	if len(c.providers) < 5 || len(c.pool.NodesOf(seat.Provider)) < 3 {
+		return true
+	}
+	return slices.ContainsFunc(c.providers, func(id string) bool {
+		mirrors := 0
+		for _, n := range without(c.pool.NodesOf(id), seat) {
+			switch {
+			case c.sound[n] == nil:
+			case c.sound[n].Voter:
+				return false
+			case !apart(seat, n):
+				mirrors++
+			}
+		}
+		return mirrors >= 2
+	})
+}

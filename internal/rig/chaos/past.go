@@ -257,12 +257,6 @@ func (j *journal) wellDated(at time.Time) (well bool) {
 			}
 			last = cleared
 		}
-		// Slow disks commit in bursts. Flights are then cleared every so often, though each has waited out a whole stall.
-		for _, crawl := range j.crawls {
-			if slices.ContainsFunc(j.slowDisks, func(o check.Outage) bool { return o.From.Before(crawl.To) && o.To.After(crawl.From) }) {
-				doubts = append(doubts, crawl)
-			}
-		}
 		well = at.After(j.from) && !near(doubts, at)
 	})
 	return well
@@ -277,15 +271,10 @@ func (p *past) ask(ctx context.Context, q question) error {
 	if err != nil {
 		return err
 	}
-	p.judge(q.Nodes[q.node].Name, q.moment, history.Holdings)
-	return nil
-}
-
-// judge takes the holdings that a node has shown as in force at a moment.
-func (p *past) judge(node string, q moment, holdings []client.Holding) {
 	p.journal.locked(func() { p.journal.recalled++ })
-	held := slices.DeleteFunc(holdings, func(h client.Holding) bool { return h.ID != q.reservation })
+	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != q.reservation })
 	if (q.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != q.token || held[0].State != q.state) {
-		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", node, held, q.at, q.reservation, q.state, q.token)
+		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", q.Nodes[q.node].Name, held, q.at, q.reservation, q.state, q.token)
 	}
+	return nil
 }

@@ -36,10 +36,10 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 			}
 			id, plan := fmt.Sprintf("%s%s-probe-%d-%d", check.Marker(p.ID), s.name, lane, n), s.lone(p, lane, n)
 			calls.Go(func() {
-				if sent := time.Now(); n%3 == 2 {
+				if n%3 == 2 {
 					fileAndRegret(ctx, p, node, id, plan)
 				} else if _, err := p.operator.At(node).File(ctx, id, plan); err == nil {
-					j.locked(func() { j.noteCleared(p.Nodes[node].Name, sent, time.Now()) })
+					j.locked(func() { j.cleared, j.clearedAt[p.Nodes[node].Name] = append(j.cleared, time.Now()), time.Now() })
 				}
 			})
 		}
@@ -52,18 +52,6 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 			lanes++
 		}
 	}
-}
-
-// noteCleared takes the probes in the order of their answers. It needs mu.
-func (j *journal) noteCleared(node string, sent, at time.Time) {
-	j.cleared, j.clearedAt[node] = append(j.cleared, at), at
-	if !sent.After(j.newestSent) {
-		return
-	}
-	if !j.newestSent.IsZero() && at.Sub(j.newestSent) > clockSlack {
-		j.crawls = append(j.crawls, check.Outage{From: j.newestSent, To: at})
-	}
-	j.newestSent = sent
 }
 
 // fileAndRegret gives up on a filing within 100 ms, and cancels it at the next

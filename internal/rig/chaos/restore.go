@@ -80,8 +80,7 @@ type lostBook struct {
 	// details are those of the operator's flights, by their ids. aloft is one of them.
 	details map[string]string
 	aloft   *client.Flight
-	// backup is made by hand, and shipped is fetched from the store.
-	backup, shipped bytes.Buffer
+	backup  bytes.Buffer
 }
 
 // loseBook must come after all traffic, since a restore replaces the credentials which that uses.
@@ -101,7 +100,7 @@ func (c *cluster) loseBook(ctx context.Context) {
 		return
 	}
 	defer l.operator.Close()
-	for _, step := range []func(context.Context) error{l.save, l.fetchShipped, l.found, l.restoreInPart, l.restoreWhole, l.restoreShipped} {
+	for _, step := range []func(context.Context) error{l.save, l.found, l.restoreInPart, l.restoreWhole} {
 		stepCtx, cancel := context.WithTimeout(ctx, recoveryLimit)
 		err := step(stepCtx)
 		cancel()

@@ -154,7 +154,7 @@ func (c *cluster) demandProgress(ctx context.Context, hold time.Duration) {
 
 // noteSound notes the nodes that are ready as a round begins. Each fault then strikes out those that it harms.
 func (c *cluster) noteSound(statuses map[*pool.Node]*client.Status) {
-	c.sound, c.notices = map[*pool.Node]*client.Status{}, map[*pool.Node]notice{}
+	c.sound = map[*pool.Node]*client.Status{}
 	for n, s := range statuses {
 		if s.Ready && s.Index.Ready && s.Book.Ready {
 			c.sound[n] = s
@@ -164,14 +164,18 @@ func (c *cluster) noteSound(statuses map[*pool.Node]*client.Status) {
 
 // due lists the sound nodes that must clear flights under the present faults. Each is in touch
 // with a majority of sound seats that are in touch with each other, and likewise in its book.
-// The seats of a bare majority must have given notice, or be able to.
+// The seats of a bare majority must be able to give notice.
 func (c *cluster) due() (nodes []*pool.Node) {
+	apart := func(a, b *pool.Node) bool {
+		there, back := c.condition(a, b), c.condition(b, a)
+		return a != b && (there.Cut || back.Cut || there.Delay+back.Delay > nearRoundTrip)
+	}
 	reaches := func(n *pool.Node, among []*pool.Node, part func(*client.Status) bool) int {
 		return len(inTouch(slices.DeleteFunc(slices.Clone(among), func(o *pool.Node) bool {
-			return c.sound[o] == nil || !part(c.sound[o]) || c.apart(n, o)
-		}), c.apart))
+			return c.sound[o] == nil || !part(c.sound[o]) || apart(n, o)
+		}), apart))
 	}
-	noticing := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return !c.countsInBareMajority(n) })
+	noticing := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return !c.canGiveNotice(n, apart) })
 	for _, n := range c.pool.Nodes {
 		own := c.pool.NodesOf(n.Provider)
 		decides := 2*reaches(n, c.pool.Nodes, votes) > len(c.providers)+1 || 2*reaches(n, noticing, votes) > len(c.providers)
@@ -180,12 +184,6 @@ func (c *cluster) due() (nodes []*pool.Node) {
 		}
 	}
 	return nodes
-}
-
-func (c *cluster) apart(a, b *pool.Node) bool {
-	there, back := c.condition(a, b), c.condition(b, a)
-	cut := there.Cut || back.Cut
-	return a != b && (cut || there.Delay+back.Delay > nearRoundTrip)
 }
 
 // inTouch drops the nodes that are apart from most others, until no two are apart.

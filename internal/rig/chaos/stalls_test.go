@@ -59,27 +59,19 @@ func TestANodeWhoseStatusHangsIsNoBusyMachine(t *testing.T) {
 }
 
 func TestWhichNodesMustClearFlights(t *testing.T) {
-	two := []string{"a1", "a2", "a3", "b1", "b2", "b3"}
 	for name, test := range map[string]struct {
 		harmed []string
-		// first are killed so long before that.
-		first  []string
-		before time.Duration
 		cut    [2]string // two providers
 		due    int
 	}{
-		"no fault":                          {due: 15},
-		"one failed link":                   {cut: [2]string{"a", "b"}, due: 15},
-		"two seats":                         {harmed: []string{"a1", "b1"}, due: 13},
-		"a zone":                            {harmed: []string{"a1", "b1", "c2", "d2", "e2"}, due: 10},
-		"nobody keeps a notice":             {harmed: []string{"a1", "a2", "b1", "b2", "c2"}},
-		"a mirror, and two providers later": {first: []string{"c2"}, before: 1100 * time.Millisecond, harmed: two, due: 8},
-		"two providers, and a mirror later": {first: two, before: 1100 * time.Millisecond, harmed: []string{"c2"}, due: 8},
-		"both within a second":              {first: []string{"c2"}, before: 900 * time.Millisecond, harmed: two},
-		"a keeper outside the majority":     {harmed: []string{"a1", "a2", "c2"}, cut: [2]string{"d", "e"}, due: 11},
-		"three seats":                       {harmed: []string{"a1", "b1", "c1"}},
-		"two nodes of one book":             {harmed: []string{"a2", "a3"}, due: 12},
-		"two seats, and one cut":            {harmed: []string{"a1", "b1"}, cut: [2]string{"c", "d"}},
+		"no fault":               {due: 15},
+		"one failed link":        {cut: [2]string{"a", "b"}, due: 15},
+		"two seats":              {harmed: []string{"a1", "b1"}, due: 13},
+		"a zone":                 {harmed: []string{"a1", "b1", "c2", "d2", "e2"}, due: 10},
+		"nobody keeps a notice":  {harmed: []string{"a1", "a2", "b1", "b2", "c2"}},
+		"three seats":            {harmed: []string{"a1", "b1", "c1"}},
+		"two nodes of one book":  {harmed: []string{"a2", "a3"}, due: 12},
+		"two seats, and one cut": {harmed: []string{"a1", "b1"}, cut: [2]string{"c", "d"}},
 	} {
 		c := &cluster{pool: new(pool.Pool), providers: []string{"a", "b", "c", "d", "e"}, sound: map[*pool.Node]*client.Status{}}
 		for _, p := range c.providers {
@@ -89,13 +81,6 @@ func TestWhichNodesMustClearFlights(t *testing.T) {
 				c.pool.Nodes, c.sound[n] = append(c.pool.Nodes, n), status
 			}
 		}
-		c.killed, c.notices = map[*pool.Node]bool{}, map[*pool.Node]notice{}
-		for _, name := range test.first {
-			c.killed[c.pool.Node(name)] = true
-			delete(c.sound, c.pool.Node(name))
-		}
-		c.noteNotices(second(0))
-		c.noteNotices(second(0).Add(test.before))
 		for _, name := range test.harmed {
 			delete(c.sound, c.pool.Node(name))
 		}

@@ -62,15 +62,12 @@ func (u uss) get(ctx context.Context, id string) (reference, error) {
 	return answer.Reference, err
 }
 
-func verticesOf(v client.Volume) (vertices []map[string]float64) {
+func extentOf(v client.Volume) json.RawMessage {
+	var vertices []map[string]float64
 	for _, at := range v.Polygon {
 		vertices = append(vertices, map[string]float64{"lng": at[0], "lat": at[1]})
 	}
-	return vertices
-}
-
-func extentOf(v client.Volume) json.RawMessage {
-	outline, _ := json.Marshal(verticesOf(v)) // They are finite.
+	outline, _ := json.Marshal(vertices) // They are finite.
 	return fmt.Appendf(nil, `{"volume":{"outline_polygon":{"vertices":%s},
 		"altitude_lower":{"reference":"W84","units":"M","value":%g},"altitude_upper":{"reference":"W84","units":"M","value":%g}},
 		"time_start":{"format":"RFC3339","value":%q},"time_end":{"format":"RFC3339","value":%q}}`,

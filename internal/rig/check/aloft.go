@@ -5,8 +5,7 @@ package check
 // Take a report from the air that has been answered. Until a report with a later date may have been logged,
 // the flight may have been ended, or five minutes pass, nobody is cleared into that position for the moment
 // of the answer. If the drone's plan does not hold the position, nobody is cleared into it for the next 70 s
-// either. The one exception is a higher priority that overlaps the plan there. Cancelling lands no drone,
-// and its further reports count although they get 410. A rough position is all that lies within its accuracy.
+// either. The one exception is a higher priority that overlaps the plan there. Cancelling lands no drone.
 
 import (
 	"net/http"
@@ -18,10 +17,8 @@ const (
 	keptFor = int64(5 * time.Minute / time.Microsecond)
 	// keptAhead is for how long from its clearance nobody is let into a position that no plan holds.
 	keptAhead = int64(70 * time.Second / time.Microsecond)
-	// promisedReachM is how far from its plan a drone keeps its sky, and farthestM how far if it reports all the way.
-	promisedReachM, farthestM = 5000, 100_000
-	// exactM is the accuracy up to which a position counts as a point.
-	exactM = 15
+	// promisedReachM is how far from its plan a drone keeps its sky.
+	promisedReachM = 5000
 	// hazardReach is longer than any hazard lasts, unless it is declared.
 	hazardReach = 3 * keptFor
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
@@ -31,21 +28,12 @@ const (
 // judgeDrone checks every position at which a flight's drone was known to be in the air. Its reports are in the order of their dates.
 func (w *worker) judgeDrone(f *flight) {
 	ended, watched := f.mayEndFrom(), 0
-	landed, aloft := f.mayLandFrom(), f.firstTrail() // During aloft, a cancelled drone surely has a trail.
-	var followed *report                             // the last that surely got a place of its own
 	for i, r := range f.reports {
-		if taken := r.Answered || r.trailsDuring(aloft); !taken || !r.placesDrone() {
+		if !r.Answered || !r.placesDrone() {
 			continue
 		}
-		reached := w.nearPlan(f, r) || r.fliesOnFrom(followed) && w.withinOfPlan(f, r, farthestM)
-		if reached {
-			followed = r
-		}
-		if r.Answered || reached {
-			aloft = span{r.Done, min(landed, r.Sent+keptFor)}
-		}
 		known := span{r.Done, r.supersededFrom(f.reports[i+1:], min(ended, r.Sent+keptFor))}
-		if known.from < known.to && reached {
+		if known.from < known.to && w.nearPlan(f, r) {
 			watched++
 			w.judgeIntruders(f, r, known)
 		}
@@ -53,31 +41,6 @@ func (w *worker) judgeDrone(f *flight) {
 	if watched > 0 {
 		w.tally(func(r *Report) { r.Positions += watched })
 	}
-}
-
-// firstTrail returns when a flight that was activated and then cancelled has a trail, even if its drone has never reported.
-func (f *flight) firstTrail() span {
-	trail, activated := span{forever, forever}, false
-	for _, c := range f.calls {
-		switch {
-		case c.Verb == verbActivate:
-			trail.to, activated = min(trail.to, c.Sent+keptFor), activated || c.success() && !c.undoable
-		case c.Verb != verbCancel, !c.success(), c.undoable:
-		case !f.mayHaveExpired(c.Done):
-			trail.from = min(trail.from, c.Done)
-		}
-	}
-	if !activated {
-		return span{}
-	}
-	return trail
-}
-
-// mayHaveExpired reports whether any plan that a flight can have had is over by a time.
-func (f *flight) mayHaveExpired(by int64) bool {
-	return slices.ContainsFunc(f.states, func(s *state) bool {
-		return !s.absent && (s.plan == nil || s.plan.end+s.delay <= by+expirySlack)
-	})
 }
 
 // mayEndFrom returns the earliest time at which the flight's operator can have said that it has landed.
@@ -90,23 +53,6 @@ func (f *flight) mayEndFrom() int64 {
 		}
 	}
 	return ended
-}
-
-// mayLandFrom returns when the flight's first report from the ground was sent.
-func (f *flight) mayLandFrom() int64 {
-	landed := forever
-	for _, r := range f.reports {
-		if r.Grounded {
-			landed = min(landed, r.Sent)
-		}
-	}
-	return landed
-}
-
-// trailsDuring reports whether a report got 410 within a span. One with a pass is left out, since a revoked pass gets 410 too.
-func (r *report) trailsDuring(aloft span) bool {
-	within := aloft.from <= r.Sent && r.Done < aloft.to
-	return within && r.Gone && !r.Raw
 }
 
 // supersededFrom returns when the first report that can free r's position was sent, or limit if that is sooner.
@@ -124,42 +70,21 @@ func (r *report) supersededFrom(others []*report, limit int64) int64 {
 	return limit
 }
 
-// nearPlan reports whether a drone was within reach of each plan that its flight can have had when it reported, or ever if it has closed.
+// nearPlan reports whether a drone was within reach of each plan that its flight can have had when it reported.
 func (w *worker) nearPlan(f *flight, r *report) bool {
-	return r.Conforming || w.withinOfPlan(f, r, promisedReachM)
-}
-
-// fliesOnFrom reports whether r came soon after an earlier report, which may be nil, and from no further than an ordinary drone flies.
-func (r *report) fliesOnFrom(earlier *report) bool {
-	const soon, ordinaryMS = 10, 40
-	if earlier == nil {
-		return false
+	if r.Conforming {
+		return true
 	}
-	seconds := float64(r.Sent-earlier.Done) / 1e6
-	return seconds <= soon && distanceM(newSolid(&r.At, nil).points[0], newSolid(&earlier.At, nil).points[0]) <= ordinaryMS*seconds
-}
-
-func (w *worker) withinOfPlan(f *flight, r *report, reachM float64) bool {
-	around := r.widened(reachM)
+	around := r.widened(promisedReachM)
 	w.probe.aim(newSolid(&around, nil))
 	return !slices.ContainsFunc(f.states, func(s *state) bool {
-		counts := r.Gone || s.possible(r.span())
-		return s.plan != nil && counts && w.probe.meetsAny(s) != overlapping
+		return s.plan != nil && s.possible(r.span()) && w.probe.meetsAny(s) != overlapping
 	})
-}
-
-// allowed returns all the space in which the report says that its drone may be.
-func (r *report) allowed() *volume {
-	at := r.At
-	if r.AccuracyM > exactM {
-		at.RadiusM = r.AccuracyM
-	}
-	return &at
 }
 
 // judgeIntruders checks the versions of other flights that were cleared while a drone was known to be at a position.
 func (w *worker) judgeIntruders(f *flight, r *report, known span) {
-	w.probe.aim(newSolid(r.allowed(), nil))
+	w.probe.aim(newSolid(&r.At, nil))
 	around := w.box(w.probe.solid, span{known.from, known.to + keptAhead}, known)
 	var met []item
 	w.all.search(&around, func(it *item) { met = append(met, *it) })

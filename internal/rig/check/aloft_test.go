@@ -133,13 +133,6 @@ var skyFaults = []fault{
 		s.exchange("a", "POST", "/v1/positions", "", object{"reports": []object{{"flight": "other"}, at}}, ok, object{"results": []object{{"status": 400}, result}})
 		s.file(rivalAt(4, 0))
 	}},
-	{"a rival is cleared at a drone that was reported among others with passes", KeepsSky, func(s *script) {
-		s.launch(hovering)
-		at := object{"reservation": "r-hovering", "point": []float64{0.0044, 45.0005}, "altitude_m": 15, "time": time.Now()}
-		result := pick(s, object{"status": http.StatusServiceUnavailable}, object{"status": ok, "conformance": outside})
-		s.exchange("c", "POST", "/v1/positions/passes", "", object{"reports": []object{at}}, ok, object{"results": []object{result}})
-		s.file(rivalAt(4, 0))
-	}},
 	{"a rival is cleared at a drone that hovers before its plan begins", KeepsSky, func(s *script) {
 		s.launch(hovering.moved(hovering.token, cell{0, 5}))
 		s.report(0, outside, object{"status": pick(s, "ground", "airborne")})
@@ -149,36 +142,6 @@ var skyFaults = []fault{
 		s.takeOff(hovering)
 		s.cancel(hovering, ok)
 		s.file(rivalAt(pick(s, 2.0, 0), 0))
-	}},
-	{"a rival is cleared at a drone that has flown on since it was cancelled", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		s.cancel(hovering, ok)
-		time.Sleep(20 * time.Second)
-		at := object{"point": []float64{0.0044, 45.0005}, "altitude_m": 15, "time": time.Now()}
-		s.exchange("a", "POST", "/v1/flights/hovering/positions", "", at, http.StatusGone, nil)
-		s.file(rivalAt(pick(s, 0, 4.0), 0))
-	}},
-	{"a rival is cleared at a drone that was cancelled before its first report", KeepsSky, func(s *script) {
-		s.launch(hovering)
-		cancelled := s.flight(hovering.activated())
-		cancelled["state"] = stateCancelled
-		s.exchange("a", "DELETE", "/v1/flights/hovering", "", nil, ok, cancelled)
-		at := object{"point": []float64{0.0044, 45.0005}, "altitude_m": 15, "time": time.Now()}
-		s.exchange("a", "POST", "/v1/flights/hovering/positions", "", at, http.StatusGone, nil)
-		s.file(rivalAt(pick(s, 0, 4.0), 0))
-	}},
-	{"a rival is cleared at a drone that has flown 8 km from its plan", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		for x := 4.0; x <= 100; x += 4 {
-			time.Sleep(9 * time.Second)
-			s.report(x, outside, nil)
-		}
-		s.file(rivalAt(pick(s, 300, 100.0), 4))
-	}},
-	{"a rival is cleared within the accuracy of a rough position", KeepsSky, func(s *script) {
-		s.launch(hovering)
-		s.report(0, inside, object{"accuracy_m": pick(s, 50, 400)})
-		s.file(rivalAt(4, 0))
 	}},
 	{"a rival is cleared at a drone that its new plan has left", KeepsSky, func(s *script) {
 		s.takeOff(hovering)

@@ -8,20 +8,14 @@ import (
 
 // judgeAnswer checks an answer that showed its owner the live version s.
 func (w *worker) judgeAnswer(s *state, c *call) {
-	if c.Shifted {
-		return
-	}
 	f, got := s.flight, c.Got
 	if c.Verb == verbPut {
-		w.judgeOutranking(s, c)
-		w.judgePads(s, c)
 		_, delay, granted := c.Ask.granted(got)
 		switch {
 		case !granted || max(got.Delay-delay, delay-got.Delay) > 1:
 			w.broke(Volumes, "the plan or delay granted is not the one asked for by %v of %v", c, f.later(c.Done))
 		case f.raw:
 			w.judgeKey(s, c)
-		case c.Ask.Takes && w.judgeTaken(s, c):
 		case s.phase == stateAccepted:
 			w.judgeChoice(f, c, got.Alternative, delay, s.birth())
 		}

@@ -37,7 +37,7 @@ var (
 	thirdPadTakenToo = newTrip("b", "third", cell{2, 0}, cell{2, 1})
 )
 
-var choiceFaults = append([]fault{
+var choiceFaults = []fault{
 	{"a later alternative wins a tie", EarliestSlot, func(s *script) {
 		s.file(takenForAMinute)
 		s.offer(threePads, false, pick(s, 1, 2), 0)
@@ -54,7 +54,7 @@ var choiceFaults = append([]fault{
 		s.file(pick(s, []trip{takenThroughout, thirdPadTakenToo}, []trip{takenThroughout})...)
 		s.offer(threePads, false, -1, 0, takenThroughout)
 	}},
-}, detourFaults...)
+}
 
 func TestARequestMayMakeWhatIsAlsoLeftOfAnother(t *testing.T) {
 	second := &ask{Plan: &plan{Shape: 2, Asked: 2}}

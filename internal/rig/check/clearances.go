@@ -105,7 +105,7 @@ func (w *worker) judgeClearance(s *state) {
 		met = w.contactsAhead(s.flight, s.plan, s.delay, s.birth(), met)
 	}
 	for _, other := range inTheWay(met, s.birth(), func(o *state) bool { return o.priority > s.priority }) {
-		if w.alreadyFlyingIn(s, other) || w.mayBeCaught(s, other.versionDuring(s.birth())) {
+		if w.alreadyFlyingIn(s, other) {
 			w.judgeKept(s, other)
 		} else {
 			w.broke(Yields, "token %s of %v\nwas cleared into the higher priority of %v", s.token, s.flight.later(s.firstSeen), other.later(s.firstSeen))
@@ -147,10 +147,7 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 	if f != nil && o.Code == "leaves_drone" && len(f.reports) > 0 || o.Code == "undone" && f.mayBeUndone(c.Done) {
 		return
 	}
-	w.judgeClosedPads(c, what)
-	byTerms := o.ClosedRegions && (w.Obstructed || w.options.Shared)
-	isBlocked := len(o.Conflicts) > 0 || byTerms || o.ClosedPads != nil
-	if lacksKey := f != nil && f.raw && len(o.Missed) > 0; f != nil && !isBlocked && !lacksKey {
+	if f != nil && len(o.Conflicts) == 0 && (len(o.Missed) == 0 || !f.raw) && (!o.ClosedRegions || !w.Obstructed && !w.options.Shared) {
 		w.broke(TrueRefusal, "nothing blocks %v", what)
 		return
 	}
@@ -160,7 +157,6 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 		}
 	}
 	w.judgeHazardLives(c, what)
-	w.judgeOffered(f, c)
 	switch {
 	case c.Ask == nil:
 		w.judgeRefusedActivation(f, c, what)
@@ -242,7 +238,7 @@ func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, dur
 	clearAt := w.firstClear(f, p, c.Ask.Priority, granted, during)
 	switch {
 	case clearAt >= granted:
-	case w.mayBeObstructed(p), c.Ask.Priority == 0 && w.padsInTheWay(p, c) != nil:
+	case w.mayBeObstructed(p):
 		w.tally(func(r *Report) { r.UnjudgedWindows++ })
 	case w.firstClear(f, p, c.Ask.Priority, granted, span{during.from, forever}) >= granted:
 		w.broke(FirstCome, "a later request got the slot at %d µs that was clear for %v of %v", clearAt, c, f.later(c.Done))

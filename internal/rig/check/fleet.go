@@ -16,9 +16,6 @@ func (r *Recorder) recordReports(x Exchange) {
 	for i, report := range reports {
 		one := x
 		one.Path, one.Request, one.Answer = "/v1/flights/"+report.Get("flight").Str+"/positions", []byte(report.Raw), nil
-		if reservation := report.Get("reservation"); reservation.Exists() {
-			one.Path = "/v1/reservations/" + reservation.Str + "/positions"
-		}
 		if x.Status == http.StatusOK {
 			one.Status, one.Answer = int(results[i].Get("status").Int()), []byte(results[i].Get("conformance").Raw)
 		}

@@ -22,8 +22,6 @@ type flight struct {
 	reports     []*report
 	doubts      []doubt
 	landed      []*call // puts with no outcome whose version was seen
-	// caught is when it had first been granted an exit from each version of a higher priority.
-	caught map[*state]int64
 	// states holds every state that the flight can have had. At each instant
 	// of the run it was in one that is possible then.
 	states []*state
@@ -210,7 +208,7 @@ func (f *flight) addDoubt(c *call) {
 	ghost.gone = f.goneAfter(ghost)
 	if c.Ask != nil {
 		ghost.plan, ghost.priority, ghost.window = prepare(c.Ask.Plan), c.Ask.Priority, c.Ask.Window
-		for _, p := range c.Ask.possible()[1:] {
+		for _, p := range c.Ask.Others {
 			other := *ghost
 			f.add(&other).plan = prepare(p)
 		}

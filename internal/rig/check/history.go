@@ -23,11 +23,8 @@ type records struct {
 	Evidence []*call
 	Ground   *ground
 
-	Watches  []*watch
-	Pads     []padWrite
-	Stays    []stay
-	Missions []*mission
-	Reports  []*report
+	Watches []*watch
+	Reports []*report
 	// RefusedPasses are the reports with a pass that got 401.
 	RefusedPasses []refusedPass
 	// Obstructed says that the run made obstacles that the checker does not
@@ -80,8 +77,6 @@ type call struct {
 	Ask        *ask       // for a put or a dry run
 	Got        *shown     // for a success that showed the flight
 	Obstacles  *obstacles // for a 409 or a dry run
-	Detour     *detour    // if the answer to a put or a dry run has one
-	Shifted    bool       // it stands for one flight of a shift, whose answer has no legs or flags
 
 	undoable bool // it was made beside a liar, and not certified
 	foreign  bool // it is evidence
@@ -101,9 +96,6 @@ type ask struct {
 	Details  uint64   // a hash; zero for none
 	Key      []string // of a raw commit
 	Body     uint64   // a hash of the request's bytes
-	Takes    bool     // it may be granted a detour
-
-	detours []*plan // those that it may have been granted
 }
 
 // same reports whether two requests ask for the same thing, whatever their bytes and keys.
@@ -125,8 +117,7 @@ type shown struct {
 	Details           uint64
 	Legs              []leg
 	Outranks, Flags   []string
-	Undone            bool  // it bears the flag that says that an answer about it was undone
-	Plan              *plan // only for a read, or a put that took a detour
+	Undone            bool // it bears the flag that says that an answer about it was undone
 }
 
 func (s *shown) closed() bool { return s.State == stateEnded || s.State == stateCancelled }
@@ -155,7 +146,6 @@ type obstacles struct {
 	Code              string
 	Conflicts, Missed []uint32 // sightings
 	ClosedRegions     bool
-	ClosedPads        []string
 	Alternative       int  // what a dry run would be granted
 	Partial           bool // one page of several
 }

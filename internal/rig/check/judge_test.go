@@ -130,9 +130,6 @@ var faults = []fault{
 		flagged := a.with(func(t *trip) { t.more = object{"flags": []object{{"reservation": "r-rival"}}} })
 		s.put(flagged, "", pick(s, conflict, created), urgent)
 	}},
-	{"a plan that outranks another lasts too long", Outranking, func(s *script) {
-		s.file(a, urgent.with(func(t *trip) { t.cells = []cell{{1.5, 1}, {6, pick(s, 240, 241)}} }))
-	}},
 	{"an outranked flight is activated", Yields, func(s *script) {
 		s.file(a, urgent)
 		s.activate(a.with(func(t *trip) { t.more = object{"flags": []object{{"reservation": "r-rival"}}} }), pick(s, conflict, ok), urgent)
@@ -375,7 +372,7 @@ func reload(t *testing.T, save func(*bytes.Buffer) error) *History {
 }
 
 func TestPlantedFaults(t *testing.T) {
-	for _, fault := range slices.Concat(faults, skyFaults, tierFaults, choiceFaults, keptFaults, shiftFaults, missionFaults, exitFaults, padFaults, doubtFaults) {
+	for _, fault := range slices.Concat(faults, skyFaults, tierFaults, choiceFaults, keptFaults, doubtFaults) {
 		t.Run(fault.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				judged := func(planted bool) *Report {

@@ -1,7 +1,7 @@
 package check
 
 // This file judges the overlap that a flight in the air keeps with a higher priority.
-// It may shrink, and grow only as an exit (exits.go). Growth is reported only with a witness: a place, height and
+// It may shrink, and never grow. Growth is reported only with a witness: a place, height and
 // time that the new plan shares with the other flight, and that no earlier plan came near.
 // Witnesses are sought at the middles of the two outlines, so a sliver goes unnoticed.
 
@@ -21,7 +21,7 @@ const (
 // judgeKept checks a version that was made in the air, while other was in its way.
 func (w *worker) judgeKept(s *state, other *flight) {
 	w.tally(func(r *Report) { r.KeptOverlaps++ })
-	over := other.versionDuring(s.birth())
+	over := other.states[slices.IndexFunc(other.states, func(o *state) bool { return o.version() && o.possible(s.birth()) })]
 	for _, at := range w.witnesses(s, over) {
 		w.probe.aim(newSolid(&at, nil))
 		if w.probe.meetsAny(s) != overlapping || !other.throughout(s.birth(), func(o *state) bool { return w.probe.meetsAny(o) == overlapping }) {
@@ -29,26 +29,14 @@ func (w *worker) judgeKept(s *state, other *flight) {
 		}
 		at.RadiusM = keptWithinM
 		w.probe.aim(newSolid(&at, nil))
-		if slices.ContainsFunc(s.flight.states, func(old *state) bool {
+		if !slices.ContainsFunc(s.flight.states, func(old *state) bool {
 			return old != s && !old.absent && old.possible(s.birth()) && (old.plan == nil || old.window > 0 || w.probe.meetsAny(old) != apart)
 		}) {
-			continue
+			w.broke(Yields, "token %s of %v\nenlarged, at %v, %g m and %s, its overlap with %v",
+				s.token, s.flight.later(s.firstSeen), at.Outline, at.FloorM, clock(at.Start), other.later(s.firstSeen))
+			return
 		}
-		rule := Yields
-		if w.mayBeCaught(s, over) {
-			if rule = WayOut; w.judgeExit(s, over, &at) {
-				continue
-			}
-		}
-		w.broke(rule, "token %s of %v\nenlarged, at %v, %g m and %s, its overlap with %v",
-			s.token, s.flight.later(s.firstSeen), at.Outline, at.FloorM, clock(at.Start), other.later(s.firstSeen))
-		return
 	}
-}
-
-// versionDuring returns a version that the flight can have had in a span. It must have one.
-func (f *flight) versionDuring(during span) *state {
-	return f.states[slices.IndexFunc(f.states, func(s *state) bool { return s.version() && s.possible(during) })]
 }
 
 // witnesses lists specks at the first and last instant to come, and at the floor and ceiling, of each overlap of two versions.

@@ -20,7 +20,8 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 	json, granted := splitFlight(x.Answer)
 	answer := gjson.Parse(view(json))
 	if c.Verb == verbPosition {
-		if position := parseReport(c, x.Request, answer); c.success() || c.unknown() || position.Gone {
+		if c.success() || c.unknown() {
+			position := parseReport(c, x.Request, answer)
 			r.update(func(d *records) { d.Reports = append(d.Reports, position) })
 		}
 		return
@@ -37,12 +38,6 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 			r.notice(WellFormed, "%s %s at %s got %.200s", x.Method, x.Path, x.Node, x.Answer)
 			c.Got, c.Status = nil, 0
 		}
-	}
-	if c.Ask != nil {
-		c.Detour = r.parseDetour(x, c, answer)
-	}
-	if c.Got != nil && c.Verb != verbGet && c.Detour == nil {
-		c.Got.Plan = nil // Its request has the same.
 	}
 	r.update(func(d *records) { d.Calls = append(d.Calls, c) })
 }
@@ -66,8 +61,6 @@ func (r *Recorder) parseAsk(body []byte) *ask {
 			a.Window = seconds(value)
 		case "details":
 			a.Details = hashJSON(value)
-		case "detour":
-			a.Takes = value.Get("take").Bool()
 		case "key":
 			a.Key = texts(value)
 		}
@@ -125,7 +118,7 @@ func parseShown(answer gjson.Result, p *plan, raw bool) *shown {
 	})
 	if p != nil {
 		s.Shape, s.First, s.Count = p.Shape, p.first(), len(p.Volumes)
-		s.Start, s.End, s.Plan = p.start(), p.end(), p
+		s.Start, s.End = p.start(), p.end()
 	}
 	return s
 }
@@ -139,15 +132,10 @@ func (r *Recorder) parseObstacles(answer gjson.Result) *obstacles {
 		case "conflicts":
 			o.Conflicts, _ = r.parseSightings(value.Raw, nil)
 			r.checkAdmitted(answer, value)
-			r.checkEnvelopes(value)
 		case "missed":
 			o.Missed, _ = r.parseSightings(value.Raw, nil)
 		case "alternative":
 			o.Alternative = int(value.Int())
-		case "closed_pads":
-			for _, id := range value.Array() {
-				o.ClosedPads = append(o.ClosedPads, text(id))
-			}
 		case "closed_regions":
 			o.ClosedRegions = len(value.Array()) > 0
 		case "next":

@@ -5,7 +5,6 @@ package check
 import (
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 	"time"
 
@@ -33,9 +32,6 @@ type report struct {
 	NoFix      bool
 	// Unplaced says that its height is above a surface that only the pool can place, and Rough that it has an accuracy.
 	Unplaced, Rough bool
-	AccuracyM       float64
-	// Gone says that it came from the air and got 410. If the flight was cancelled, it may have moved the hazard.
-	Gone bool
 
 	Answered, Conforming bool
 	// Nominal says that the answer called the flight activated.
@@ -68,7 +64,7 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 		case "geoid_m", "takeoff_elevation_m":
 			surfaceM, seaGiven = surfaceM+value.Num, seaGiven || key.Str == "geoid_m"
 		case "accuracy_m":
-			r.Rough, r.AccuracyM = true, value.Num
+			r.Rough = true
 		}
 		return true
 	})
@@ -77,7 +73,6 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 	}
 	r.NoFix = altitudeM == noHeightM || point[0] == 0 && point[1] == 0
 	r.Unplaced = r.Unplaced || aboveSea && !seaGiven
-	r.Gone = c.Status == http.StatusGone && !r.Grounded
 	r.At = volume{point, sizeM, altitudeM + surfaceM, math.Nextafter(altitudeM+surfaceM, math.Inf(1)), always, forever}
 	return r
 }

@@ -27,8 +27,8 @@ type Recorder struct {
 	sightings table[*sighting]
 	audiences table[[]string]
 	logs      [queryLogs]queryLog
-	// changeTexts holds the two parts of change events.
-	changeTexts table[string]
+	// heads and tails hold the two parts of change events, by their hashes.
+	heads, tails sync.Map
 	// routes holds the plans of each route that has been seen, by its hash.
 	routes    sync.Map
 	postponed postponed
@@ -36,7 +36,6 @@ type Recorder struct {
 	mu      sync.Mutex
 	data    records
 	streams []*Stream
-	shifts  []*shift
 	paging  map[uint64][]*query // queries that await a page, by area and page
 }
 
@@ -97,17 +96,9 @@ func (r *Recorder) read(x Exchange) {
 		id, action, _ := strings.Cut(rest, "/")
 		if action == "declare" {
 			r.update(func(d *records) { d.Declared = true })
-		} else if action == "mission" {
-			r.recordMission(&x)
 		} else if v, ok := verbs[x.Method+" "+action]; ok && id != "" {
 			r.recordCall(&x, &call{Verb: v, Raw: collection == "reservations", ID: strings.Clone(id)})
 		}
-	case "shifts":
-		r.recordShift(&x, rest)
-	case "pads":
-		r.recordPad(&x, rest)
-	case "tracks":
-		r.update(func(d *records) { d.Obstructed = true })
 	case "subscriptions":
 		r.recordWatch(&x, rest)
 	case "restrictions", "geozones", "terms":
@@ -149,22 +140,10 @@ func (r *Recorder) History() *History {
 	for _, s := range streams {
 		connections = append(connections, s.snapshot())
 	}
-	changes := changeReader{Recorder: r, texts: r.changeTexts.all()}
-	changes.known = make([]*event, len(changes.texts))
-	for _, c := range connections {
-		for i := range c.Events {
-			if c.Events[i].Kind == eventUnread {
-				changes.read(c.Node, &c.Events[i])
-			}
-		}
-	}
 	r.mu.Lock()
 	d := r.data
-	expandShifts(&d, r.shifts)
 	r.mu.Unlock()
 	d.Streams = connections
-	r.flyDetours(d.Calls)
-	r.flyMissions(d.Missions)
 	for _, waiting := range paging {
 		for _, q := range waiting {
 			q.partial = true
@@ -187,9 +166,6 @@ func (r *Recorder) update(change func(*records)) {
 	defer r.mu.Unlock()
 	change(&r.data)
 }
-
-// Notice notes a wrong answer that the caller has found, in a call that the checker does not follow.
-func (r *Recorder) Notice(rule Rule, format string, args ...any) { r.notice(rule, format, args...) }
 
 func (r *Recorder) notice(rule Rule, format string, args ...any) {
 	r.update(func(d *records) {

@@ -16,9 +16,6 @@ const (
 	Durable      Rule = "durable"               // what was acknowledged does not vanish
 	Exclusive    Rule = "exclusive"             // equal priorities never overlap
 	Yields       Rule = "priority"              // nothing is cleared into a higher priority
-	WayOut       Rule = "way out"               // a drone that a higher priority has caught takes from it only a short and brief way out
-	Outranking   Rule = "outranking"            // a plan that outranks others keeps to the limits of size, time and number
-	Pads         Rule = "pads"                  // a registered pad keeps out just the ordinary plans of those who are not its guests
 	Proved       Rule = "proved"                // a key holds every token that it must, and a refusal lists what it lacked
 	Visible      Rule = "visible"               // an answer shows all that was acknowledged before it was asked for
 	Fresh        Rule = "fresh"                 // an answer shows nothing that had been replaced or removed
@@ -39,7 +36,6 @@ const (
 	UniqueTokens Rule = "unique tokens"         // a token stands for one version of one reservation
 	EarliestSlot Rule = "earliest slot"         // the least clear delay is granted, to the first plan that has it
 	FirstCome    Rule = "first come"            // a slot is not kept for a later request
-	Detours      Rule = "detours"               // a detour keeps its request's limits, is clear, and is told alike to every try
 	EventOrder   Rule = "event order"           // events come in the order of the changes
 	EventOnce    Rule = "event once"            // no event comes twice
 	EventGap     Rule = "event gap"             // no event is left out without a resync

@@ -67,7 +67,7 @@ func (h *History) Split(cut *Cut) (*Split, error) {
 		}
 	}
 	for _, r := range s.from.Reports {
-		cut.mark(s.flight(r.Caller, r.ID).shares, r.allowed())
+		cut.mark(s.flight(r.Caller, r.ID).shares, &r.At)
 	}
 	for _, c := range s.from.Calls {
 		f := s.flight(c.Caller, c.ID)
@@ -82,7 +82,6 @@ func (h *History) Split(cut *Cut) (*Split, error) {
 
 func (c *call) unplaceable() bool {
 	chooses := c.Ask != nil && (c.Ask.Window > 0 || c.Ask.Others != nil)
-	chooses = chooses || c.Detour != nil
 	return chooses || c.Raw || c.Verb == verbCheck
 }
 

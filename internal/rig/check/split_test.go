@@ -53,7 +53,7 @@ func judgeSplit(t *testing.T, place float64, skew time.Duration, histories ...*H
 
 func TestPlantedFaultsAreFoundWhereverTheGroundIsCut(t *testing.T) {
 	judged := 0
-	for _, fault := range slices.Concat(faults, skyFaults, tierFaults, choiceFaults, keptFaults, exitFaults, doubtFaults) {
+	for _, fault := range slices.Concat(faults, skyFaults, tierFaults, choiceFaults, keptFaults, doubtFaults) {
 		for _, planted := range []bool{false, true} {
 			t.Run(fault.name, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

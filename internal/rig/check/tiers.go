@@ -147,7 +147,6 @@ func (j *judge) setAsideUncertified() {
 	for i, r := range j.Reports {
 		doubtful := *r
 		doubtful.Answered = r.Answered && !j.forked(span{r.Sent, r.Done})
-		doubtful.Gone = r.Gone && !j.forked(r.span())
 		j.Reports[i] = &doubtful
 	}
 

@@ -32,7 +32,7 @@ func named(t *testing.T, path, pattern string) (names []string) {
 
 const (
 	alertRules = "deploy/alerts.yml"
-	runbook    = "docs/runbooks/alerts.md"
+	runbook    = "docs/operations.md"
 )
 
 func TestAlertsAndTheRunbookNameRealMetrics(t *testing.T) {
@@ -42,7 +42,7 @@ func TestAlertsAndTheRunbookNameRealMetrics(t *testing.T) {
 	file(t, oneTry(t, n, n.Credentials().Operator), 1)
 	requireHealthy(t, n)
 	metrics := scrape(t, n)
-	for _, path := range []string{alertRules, runbook, "docs/reference/operations.md"} {
+	for _, path := range []string{alertRules, runbook} {
 		for _, name := range named(t, path, `\b((?:airpact|process)_\w+)`) {
 			if name != "airpact_log_alarm" { // It exists only during an alarm, as in the test of a full disk.
 				require.Regexp(t, `(?m)^`+name+`(_count)?[{ ]`, metrics, "%s names %s", path, name)

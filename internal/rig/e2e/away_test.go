@@ -1,13 +1,12 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,22 +102,19 @@ func TestANodeThatWasAwayHearsASiblingWhoseKeyHasChanged(t *testing.T) {
 		_, err := os.Stat(filepath.Join(renewed.Dir, node.KeyFile+node.NextSuffix))
 		return errors.Is(err, os.ErrNotExist) && s.Ready
 	})
-	awaitNode(t, renewed, "is a holder", func(s *client.Status) bool { return s.Book.Holder })
 	for _, n := range p.Nodes {
-		if n.Provider != renewed.Provider {
+		if n != renewed {
 			n.Kill()
 		}
 	}
-	// A holder that dies sooner is TestKnownIssueANodeThatStartsAfterAHolderFailedWithThePoolServesNoBook.
-	awaitBooksNotice(t, renewed)
-	p.Node("skyledger-3").Kill()
 	require.NoError(t, away.Start())
-	awaitNode(t, away, "has a majority of its book", func(s *client.Status) bool { return s.Book.Ready })
+	// With the pool and the third node both down, nobody can vouch for its disk, so its book does not serve.
+	commit := awaitNode(t, renewed, "hears its sibling", hearsInBook(away.Name)).Book.Commit
+	awaitNode(t, away, "has its sibling's book", func(s *client.Status) bool { return hearsInBook(renewed.Name)(s) && s.Book.Commit >= commit })
 }
 
-func awaitBooksNotice(t *testing.T, n *pool.Node) {
-	require.Eventually(t, func() bool {
-		log, _ := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
-		return bytes.LastIndex(log, []byte("notice is given")) > bytes.LastIndex(log, []byte("notice has ended"))
-	}, time.Minute, 50*time.Millisecond)
+func hearsInBook(name string) func(*client.Status) bool {
+	return func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Book.Peers, func(p client.Peer) bool { return p.Node == name && p.Heard })
+	}
 }

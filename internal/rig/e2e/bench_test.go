@@ -61,9 +61,9 @@ func TestBenchScenariosRunClean(t *testing.T) {
 	t.Parallel()
 	binary(t)
 	for scenario, row := range map[string]string{
-		"hub": "rush", "deliveries": "delivery", "detours": "detour", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
+		"hub": "rush", "deliveries": "delivery", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
-		"city": "remote id: a search", "peak": "report", "shift": "shift by 20m0s", "f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
+		"peak": "report", "f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			if scenario == "failover" || scenario == "contested" {

@@ -24,7 +24,6 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
-	"github.com/airpact/airpact/internal/base/bucket"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
@@ -85,7 +84,6 @@ func (a *authority) start(nodes int) (*pool.Pool, string) {
 	p, err := pool.Open(home)
 	require.NoError(t, err)
 	adopt(t, p, binary(t))
-	shipTo(t, bucket.Address{Store: home}, p.Nodes...) // Its nodes then have every metric.
 	require.NoError(t, p.Start(patient(t)))
 	return p, dir
 }
@@ -138,16 +136,10 @@ func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
 	balancer := &http.Client{Transport: &http.Transport{TLSClientConfig: memberOf(t, dir).TLS(), DisableKeepAlives: true}}
 	check, err := http.NewRequestWithContext(patient(t), http.MethodOptions, n.URL+"/readyz", nil)
 	require.NoError(t, err)
-	eventually(t, "the check passes", func() error { // A node is not ready while a busy machine holds up its leader.
-		answer, err := balancer.Do(check)
-		require.NoError(t, err)
-		require.NoError(t, answer.Body.Close())
-		if answer.StatusCode == http.StatusServiceUnavailable {
-			return errors.New("it is not ready")
-		}
-		require.Equal(t, http.StatusOK, answer.StatusCode)
-		return nil
-	})
+	answer, err := balancer.Do(check)
+	require.NoError(t, err)
+	require.NoError(t, answer.Body.Close())
+	require.Equal(t, http.StatusOK, answer.StatusCode)
 
 	// A folder that knows no authority: commands fail and change nothing, until they are given it.
 	m, err := pool.OpenMember(dir)

@@ -13,11 +13,9 @@ import (
 
 func TestChaos(t *testing.T) {
 	effort.NeedsFull(t)
-	// A short run has no time for twins or a removal, and leaves three kinds to TestChaosUnderLastingFaults.
+	// A short run has no time for twins, and leaves three kinds to TestChaosUnderLastingFaults.
 	seeds, duration := uint64(1), 10*time.Second
-	faults := slices.DeleteFunc(chaos.FaultNames(), func(name string) bool {
-		return name == "twins" || name == "remove" || slices.Contains(lastingFaults, name)
-	})
+	faults := slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "twins" || slices.Contains(lastingFaults, name) })
 	if effort.Long() {
 		seeds, duration, faults = 5, time.Minute, nil
 	}

@@ -5,7 +5,6 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,9 +53,9 @@ type mischief func(at *pool.Node, r *http.Request, pass func(context.Context) (*
 type dispatcher struct {
 	*testing.T
 	language
-	nodes                 []*pool.Node
-	urls                  []string
-	token, providersToken string
+	nodes []*pool.Node
+	urls  []string
+	token string
 	// colleague is the same operator with no proxy, and emergency may outrank it.
 	colleague, emergency *client.Client
 	mischief             atomic.Pointer[mischief]
@@ -235,18 +234,8 @@ func (g *goDriver) run(ctx context.Context, o order) (any, error) {
 			return g.Check(ctx, body)
 		}
 		return g.Change(ctx, o.ID, o.Token, body)
-	case client.PadRequest:
-		return g.PutPad(ctx, o.ID, body)
-	case client.ShiftRequest:
-		return g.Shift(ctx, o.ID, body)
-	case *client.Circle:
-		return g.list(ctx, client.FlightFilter{States: []string{client.StateAccepted}, Circle: body, WithoutVolumes: true})
 	case client.Declaration:
 		return g.Declare(ctx, o.ID, body)
-	case client.ExitRequest:
-		return g.Exit(ctx, o.ID, body)
-	case []client.PassReport:
-		return g.ReportPositionsWithPasses(ctx, body)
 	case []client.Report:
 		return g.ReportPositions(ctx, body)
 	case client.Area:
@@ -257,19 +246,13 @@ func (g *goDriver) run(ctx context.Context, o order) (any, error) {
 	}
 	switch o.Do {
 	case "flights":
-		return g.list(ctx, client.FlightFilter{})
-	case "mission":
-		return g.Mission(ctx, o.ID, client.FormatPlan)
-	case "deletePad":
-		return nil, g.DeletePad(ctx, o.ID)
-	case "pads":
-		list, err := g.Pads(ctx)
-		return cmp.Or(list, new(client.PadList)).Pads, err
-	case "inside":
-		return g.Inside(ctx, o.ID)
-	case "outrankings":
-		list, err := g.Outrankings(ctx)
-		return cmp.Or(list, new(client.OutrankingList)).Outrankings, err
+		var all []client.Flight
+		for flight, err := range g.Flights(ctx) {
+			if all = append(all, flight); err != nil {
+				return nil, err
+			}
+		}
+		return all, nil
 	case "watchFlights", "next":
 		return g.next(ctx)
 	}

@@ -29,15 +29,9 @@ var clientScenarios = []struct {
 }{
 	{"a flight's life", (*dispatcher).livesAFlight},
 	{"a lost answer", (*dispatcher).losesAnAnswer},
-	{"a way out", (*dispatcher).takesAWayOut},
 	{"a late try", (*dispatcher).triesLate},
-	{"a detour", (*dispatcher).takesADetour},
 	{"a proxy's own answers", (*dispatcher).hearsAProxy},
 	{"reports in bulk", (*dispatcher).reportsInBulk},
-	{"reports with passes", (*dispatcher).reportsWithPasses},
-	{"who is in a closure", (*dispatcher).seesWhoIsInside},
-	{"a provider's pads", (*dispatcher).registersAPad},
-	{"a shift whose answer is lost, and its missions", (*dispatcher).shiftsFlights},
 	{"pages", (*dispatcher).readsPages},
 	{"a flag that clears between two connections", (*dispatcher).missesNews},
 	{"a frozen node", (*dispatcher).meetsAFrozenNode},
@@ -61,7 +55,7 @@ func TestClients(t *testing.T) {
 				issued, err := direct.WithToken(home.Credentials.Provider).IssueCredential(patient(t), client.CredentialRequest{Operator: fmt.Sprint("dispatcher-", count)})
 				require.NoError(t, err)
 				d := &dispatcher{
-					T: t, language: l, nodes: p.NodesOf(home.ID), token: issued.Token, first: 10 * count, providersToken: home.Credentials.Provider,
+					T: t, language: l, nodes: p.NodesOf(home.ID), token: issued.Token, first: 10 * count,
 					colleague: direct.WithToken(issued.Token), emergency: direct.WithToken(home.Credentials.Emergency),
 				}
 				t.Cleanup(d.revive)
@@ -130,23 +124,6 @@ func (d *dispatcher) livesAFlight() {
 	require.Equal(d, client.StateActivated, d.flight(order{Do: "activate", ID: "f"}).State)
 	require.Equal(d, client.StateEnded, d.flight(order{Do: "end", ID: "f"}).State)
 	obtain[any](d, 404, order{Do: "cancel", ID: "g"})
-}
-
-func (d *dispatcher) takesAWayOut() {
-	d.flight(order{Do: "file", ID: "f", Body: d.plan(0)})
-	d.flight(order{Do: "activate", ID: "f"})
-	require.NoError(d, errOf(d.colleague.ReportPosition(patient(d), "f", client.Position{Point: d.area(0).Circle.Center, AltitudeM: 425})))
-	land := order{Do: "exit", ID: "f", Body: client.ExitRequest{Kind: client.WayLanding}}
-	obtain[any](d, 409, land)
-	urgent := d.plan(0)
-	urgent.Priority = 100
-	d.did(d.emergency.File(patient(d), fmt.Sprint("over-", d.first), urgent))
-	offer := d.flight(order{Do: "exit", ID: "f", Body: client.ExitRequest{DryRun: true}}).WayOut
-	require.Equal(d, []any{client.WayExit, false}, []any{offer.Kind, offer.Taken})
-	d.loseAnswer("/exit", func(*pool.Node) {})
-	way := d.flight(land).WayOut
-	require.Equal(d, []any{client.WayLanding, true}, []any{way.Kind, way.Taken})
-	d.flight(order{Do: "end", ID: "f"})
 }
 
 func (d *dispatcher) losesAnAnswer() {
@@ -233,29 +210,6 @@ func (d *dispatcher) reportsInBulk() {
 	require.Equal(d, append(slices.Repeat([]int{404}, unknown), 200, 200), statuses)
 	require.True(d, results[unknown].Conformance.Conforming)
 	require.False(d, results[unknown+1].Conformance.Conforming)
-}
-
-func (d *dispatcher) reportsWithPasses() {
-	d.flight(order{Do: "file", ID: "f", Body: d.plan(0)})
-	f := d.flight(order{Do: "activate", ID: "f"})
-	defer func() { d.did(d.colleague.End(patient(d), "f")) }()
-	require.NotEmpty(d, f.Pass)
-	with := func(passes ...string) order {
-		var reports []client.PassReport
-		for _, pass := range passes {
-			at := client.Position{Point: d.area(0).Circle.Center, AltitudeM: 420, Time: time.Now()}
-			reports = append(reports, client.PassReport{Reservation: f.Reservation, Pass: pass, Position: at})
-		}
-		return order{Do: "reportWithPasses", Body: reports}
-	}
-	obtain[any](d, 401, with("stale"))
-	eventually(d.T, "no node turns a report away", func() error {
-		results := obtain[[]client.ReportResult](d, 0, with("stale", f.Pass))
-		if results[0].Status != 401 || results[1].Status != 200 {
-			return fmt.Errorf("%+v", results)
-		}
-		return nil
-	})
 }
 
 func (d *dispatcher) readsPages() {

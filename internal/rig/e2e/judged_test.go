@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +30,7 @@ type judgedLoad struct {
 	running  sync.WaitGroup
 }
 
-func startJudgedLoad(t *testing.T, p *pool.Pool, leftOut ...string) *judgedLoad {
+func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
 	load := &judgedLoad{recorder: check.NewRecorder(), clients: map[string]*client.Client{}, rounds: map[string]*atomic.Int64{}}
 	names := map[string]string{}
 	for _, n := range p.Nodes {
@@ -39,16 +38,13 @@ func startJudgedLoad(t *testing.T, p *pool.Pool, leftOut ...string) *judgedLoad 
 	}
 	t.Cleanup(load.stop)
 	for _, provider := range p.Describe().Providers {
-		if slices.Contains(leftOut, provider.ID) {
-			continue
-		}
-		connections := &http.Transport{TLSClientConfig: provider.TLS()}
+		connections := new(http.Transport)
 		t.Cleanup(connections.CloseIdleConnections)
 		c, err := client.New(client.Config{
 			URLs: provider.URLs(), Token: provider.Credentials.Operator,
 			OnAttempt: func(_ context.Context, a client.Attempt) { load.retries.Add(int64(min(a.Number-1, 1))) },
 			Transport: load.recorder.Transport(connections, func(r *http.Request) check.Caller {
-				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names[r.URL.Scheme+"://"+r.URL.Host]}
+				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names["http://"+r.URL.Host]}
 			}),
 		})
 		require.NoError(t, err)

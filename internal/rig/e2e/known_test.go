@@ -1,6 +1,6 @@
 package e2e
 
-// These tests show bugs that are still open. Each has a row in docs/known-issues.md.
+// These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
 	"net/http"

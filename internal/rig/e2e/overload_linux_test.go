@@ -25,8 +25,6 @@ import (
 type answered struct {
 	mu    sync.Mutex
 	waits map[int][]time.Duration
-	// unanswered is the last error that had no status.
-	unanswered error
 }
 
 func (a *answered) note(began time.Time, err error) {
@@ -39,9 +37,6 @@ func (a *answered) note(began time.Time, err error) {
 	if a.waits == nil {
 		a.waits = map[int][]time.Duration{}
 	}
-	if status == 0 {
-		a.unanswered = err
-	}
 	a.waits[status] = append(a.waits[status], time.Since(began))
 }
 
@@ -50,9 +45,6 @@ func (a *answered) String() (text string) {
 		slices.Sort(waits)
 		text += fmt.Sprintf(" [%d: %d, p50 %v, p99 %v]", status, len(waits),
 			waits[len(waits)/2].Round(time.Millisecond), waits[len(waits)*99/100].Round(time.Millisecond))
-	}
-	if a.unanswered != nil {
-		text += " " + a.unanswered.Error()
 	}
 	return text
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -84,12 +83,6 @@ func TestUpStopsItsNodesAndResumes(t *testing.T) {
 
 	// A node that dies stays dead, and one started by hand is not up's to stop.
 	require.NoError(t, syscall.Kill(mirror.PID, syscall.SIGKILL))
-	eventually(t, "the killed node is gone", func() error {
-		if syscall.Kill(mirror.PID, 0) == nil {
-			return errors.New("it may still hold its folder")
-		}
-		return nil
-	})
 	byHand := background(t, "node", "--dir", mirror.Dir)
 	file(t, clients["halden-air"].At(1), 2)
 	require.NoError(t, first.interrupt())

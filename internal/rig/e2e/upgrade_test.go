@@ -29,7 +29,7 @@ func newOldPool(t *testing.T, program string, nodes int) *pool.Pool {
 	return p
 }
 
-// The steps are those of docs/runbooks/upgrading.md.
+// The steps are those of docs/upgrading.md.
 func TestRollingRestartUnderLoad(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
@@ -60,7 +60,7 @@ func lastRelease(t *testing.T) string {
 	return program
 }
 
-// The steps are those of docs/runbooks/upgrading.md, but one provider goes too early.
+// The steps are those of docs/upgrading.md, but one provider goes too early.
 func TestUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	p := newOldPool(t, lastRelease(t), 3)

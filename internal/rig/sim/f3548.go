@@ -11,7 +11,6 @@ import (
 
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 	"github.com/airpact/airpact/internal/rules/geo"
-	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
 const (
@@ -86,7 +85,7 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 	if config.Scenario == StandardHub {
 		setUp = l.setUpRace
 	}
-	if l.usses, err = base.newUSSes(token.StrategicCoordination); err != nil {
+	if l.usses, err = base.newUSSes(); err != nil {
 		return nil, err
 	} else if err := setUp(ctx); err != nil {
 		return nil, err

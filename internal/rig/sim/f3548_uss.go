@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -29,7 +28,6 @@ type uss struct {
 	nodes   []string
 	bearers []bearer // beside nodes
 	signer  *token.Signer
-	scope   string
 	next    atomic.Uint32
 	// Writes and queries have their own connections, so neither queues behind the other.
 	writes, queries http.RoundTripper
@@ -44,11 +42,11 @@ type bearer struct {
 var answerBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // newUSSes signs tokens with the issuer keys that a local pool keeps in its nodes' folders.
-func (l *Load) newUSSes(scope string) (usses []*uss, err error) {
+func (l *Load) newUSSes() (usses []*uss, err error) {
 	for _, o := range l.operators {
 		connections := mostConnections / len(l.operators) / len(o.Nodes)
 		u := &uss{
-			baseURL: "https://" + o.ID + ".invalid", scope: scope, nodes: o.URLs(), bearers: make([]bearer, len(o.Nodes)),
+			baseURL: "https://" + o.ID + ".invalid", nodes: o.URLs(), bearers: make([]bearer, len(o.Nodes)),
 			writes: newTransport(o.PoolProvider, "", nil, connections/3), queries: newTransport(o.PoolProvider, "", nil, connections/2),
 		}
 		if u.signer, err = token.ReadSigner(o.ID, filepath.Join(o.Nodes[0].Dir, token.KeyFile)); err != nil {
@@ -64,7 +62,7 @@ func (u *uss) authorize(node int, to *url.URL) ([]string, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now := time.Now(); now.After(b.renewAt) {
-		text, err := u.signer.Mint("uss-"+u.signer.Issuer, to.Hostname(), u.scope, now.Add(token.MaxLife/2))
+		text, err := u.signer.Mint("uss-"+u.signer.Issuer, to.Hostname(), token.StrategicCoordination, now.Add(token.MaxLife/2))
 		if err != nil {
 			return nil, err
 		}
@@ -73,31 +71,10 @@ func (u *uss) authorize(node int, to *url.URL) ([]string, error) {
 	return b.header, nil
 }
 
-// errTurnedAway marks an answer that changed nothing and asks for another try.
-var errTurnedAway = errors.New("turned away")
-
-// call lends the answer to use. It repeats a request that is turned away, as the native senders do,
-// and the repeats count toward the request's wait.
+// call makes one attempt, and lends the answer to use.
 func (u *uss) call(ctx context.Context, method, path string, body []byte, use func(status int, answer []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	for wait := 25 * time.Millisecond; ; wait = min(2*wait, time.Second) {
-		err := u.attempt(ctx, method, path, body, func(status int, answer []byte) error {
-			if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
-				return fmt.Errorf("%w: %w", errTurnedAway, unexpected(status, answer))
-			}
-			return use(status, answer)
-		})
-		if !errors.Is(err, errTurnedAway) {
-			return err
-		}
-		if pause(ctx, wait); ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-func (u *uss) attempt(ctx context.Context, method, path string, body []byte, use func(status int, answer []byte) error) error {
 	node, via := int(u.next.Add(1)%uint32(len(u.nodes))), u.writes
 	if method == http.MethodPost {
 		via = u.queries
@@ -243,7 +220,7 @@ func expectOK(status int, answer []byte) error {
 // setUpStandardFanout puts standard subscriptions on the busiest hub, and takes
 // their notifications of the native peak, at one URL for each provider.
 func setUpStandardFanout(ctx context.Context, l *Load) error {
-	usses, err := l.newUSSes(token.StrategicCoordination)
+	usses, err := l.newUSSes()
 	if err != nil {
 		return err
 	}

@@ -159,7 +159,7 @@ func (w watching) setUp(ctx context.Context, n *neighbour) error {
 
 // standard returns the neighbour as its provider's software for the ASTM F3548 API.
 func (n *neighbour) standard(ctx context.Context) (*neighbour, error) {
-	usses, err := n.newUSSes(token.StrategicCoordination)
+	usses, err := n.newUSSes()
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,6 @@ const (
 	watched
 	emergency
 	roundTrip
-	errand
 	report
 	departure
 	activation
@@ -34,7 +33,7 @@ const (
 )
 
 var classNames = [classes]string{
-	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery", "detour",
+	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery",
 	"report", "filing to fly now", "activation", "landing", "weather hold",
 }
 

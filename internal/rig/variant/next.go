@@ -23,7 +23,7 @@ type Change struct {
 
 var nextFormats = func() versions.Formats {
 	f := versions.Newest.Formats()
-	return versions.Formats{Index: f.Index + 1, Standard: f.Standard + 1, Book: f.Book + 1, Backup: f.Backup + 1, Shipment: f.Shipment + 1}
+	return versions.Formats{Index: f.Index + 1, Standard: f.Standard + 1, Book: f.Book + 1}
 }()
 
 var (
@@ -87,8 +87,7 @@ func (c Change) Ungated() []Edit { return c.under("true") }
 
 // NextRelease returns the edits that add NextVersion, with all its changes gated.
 func NextRelease() []Edit {
-	row := fmt.Sprintf("{Index: %d, Standard: %d, Book: %d, Backup: %d, Shipment: %d},",
-		nextFormats.Index, nextFormats.Standard, nextFormats.Book, nextFormats.Backup, nextFormats.Shipment)
+	row := fmt.Sprintf("{Index: %d, Standard: %d, Book: %d},", nextFormats.Index, nextFormats.Standard, nextFormats.Book)
 	edits := append([]Edit{Renamed, {"internal/base/versions/versions.go", "\n}\n\n// Newest", "\n" + row + "\n}\n\n// Newest"}}, message...)
 	for _, c := range []Change{Verdict, Price, Field} {
 		edits = append(edits, c.under(c.Gate)...)

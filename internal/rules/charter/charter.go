@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // Format is the version of the JSON form.
@@ -25,7 +26,7 @@ const Format = versions.Charter
 const (
 	// StandardEdition adds the commands of the ASTM F3548 API.
 	StandardEdition = 1
-	// SecondEdition changes the verdicts that docs/runbooks/upgrading.md lists.
+	// SecondEdition changes the verdicts that docs/upgrading.md lists.
 	SecondEdition = 2
 	// LatestEdition is the newest that this release knows, and that of a new pool.
 	LatestEdition = SecondEdition
@@ -56,9 +57,6 @@ type Charter struct {
 	CertifiedOnly bool        `json:"certified_only,omitempty"`
 	Providers     []Provider  `json:"providers"`
 	Authorities   []Authority `json:"authorities,omitempty"`
-	Observers     []Observer  `json:"observers,omitempty"`
-	// EmergencyPriority is the lowest that no terms refuse, or zero for the default. Read it with Emergency.
-	EmergencyPriority int `json:"emergency_priority,omitempty"`
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
 	Standard Standard `json:"standard"`
@@ -82,8 +80,6 @@ type Provider struct {
 	Key ed25519.PublicKey `json:"key"`
 	// Region is an outline as [lng, lat] pairs. A provider may have none.
 	Region [][2]float64 `json:"region,omitempty"`
-	// MorePolygons are the region's further outlines, which may be anywhere. Read all with Polygons.
-	MorePolygons [][][2]float64 `json:"more_polygons,omitempty"`
 	// MaxPriority is the highest priority that it may use. The lowest is 0.
 	MaxPriority int `json:"max_priority"`
 	// Quotas, if set, replace the charter's for this provider.
@@ -129,9 +125,6 @@ type Quotas struct {
 	Hazards int64 `json:"hazards"`
 	// WritesPerSecond limits its commits and activations.
 	WritesPerSecond int64 `json:"writes_per_second"`
-	// CrewedKm2 limits the area that it closes at once ahead of crewed aircraft. Zero is the default, so read it with Crewed.
-	CrewedKm2 int64 `json:"crewed_km2,omitempty"`
-	RivalQuotas
 }
 
 // Standard holds the settings of the ASTM F3548 API.
@@ -274,4 +267,20 @@ func (c *Charter) QuotasOf(p *Provider) Quotas {
 		return *p.Quotas
 	}
 	return c.Quotas
+}
+
+// Outlines returns the regions of the providers that have one, in the charter's order.
+func (c *Charter) Outlines() []geo.Region {
+	var regions []geo.Region
+	for _, p := range c.Providers {
+		if len(p.Region) == 0 {
+			continue
+		}
+		polygon := make([]geo.LngLat, len(p.Region))
+		for i, v := range p.Region {
+			polygon[i] = geo.LngLat{Lng: v[0], Lat: v[1]}
+		}
+		regions = append(regions, geo.Region{ID: p.ID, Polygon: polygon})
+	}
+	return regions
 }

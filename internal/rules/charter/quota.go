@@ -1,7 +1,6 @@
 package charter
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -13,12 +12,7 @@ const (
 	defaultHeldHours = 6
 	// leastHeldKm2Hours is the default of a pool with little or no area.
 	leastHeldKm2Hours = 20_000
-	// defaultCrewedKm2 is the sky ahead of about a hundred helicopters, and 2% of a metro that is 100 km across.
-	defaultCrewedKm2 = 200
 )
-
-// Crewed returns CrewedKm2, or its default.
-func (q Quotas) Crewed() int64 { return cmp.Or(q.CrewedKm2, defaultCrewedKm2) }
 
 // defaultQuotas leave one provider room for several times the whole of a pool that
 // takes 30,000 writes a second and holds 6 million volumes. Held airspace follows from the regions' area.

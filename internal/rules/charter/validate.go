@@ -31,7 +31,7 @@ var idPattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,79}$`)
 
 // Validate reports the first thing wrong with the charter, and names the field.
 func (c *Charter) Validate() error {
-	for _, check := range []func() error{c.checkSettings, c.checkProviders, c.checkGuests, c.checkObservers, c.checkSize} {
+	for _, check := range []func() error{c.checkSettings, c.checkProviders, c.checkGuests, c.checkSize} {
 		if err := check(); err != nil {
 			return fmt.Errorf("charter: %w", err)
 		}
@@ -56,8 +56,6 @@ func (c *Charter) checkSettings() error {
 		return fmt.Errorf("pool_version: leave it out, or make it more than %d", versions.First)
 	case c.RoundTripMS < 0 || c.RoundTripMS > maxRoundTripMS:
 		return fmt.Errorf("round_trip_ms: must be 0 to %d", maxRoundTripMS)
-	case c.EmergencyPriority < 0 || c.EmergencyPriority > MaxPriority:
-		return fmt.Errorf("emergency_priority: must be 1 to %d", MaxPriority)
 	case len(c.Providers) == 0 || len(c.Providers) > MaxProviders:
 		return fmt.Errorf("providers: needs 1 to %d", MaxProviders)
 	}
@@ -65,14 +63,11 @@ func (c *Charter) checkSettings() error {
 }
 
 func (q Quotas) check() error {
-	if q.CrewedKm2 < 0 || q.CrewedKm2 > maxQuota {
-		return fmt.Errorf("quotas: crewed_km2 must be 1 to %d", maxQuota)
-	}
 	if min(q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond) < 1 ||
 		max(q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond) > maxQuota {
 		return fmt.Errorf("quotas: each must be 1 to %d", maxQuota)
 	}
-	return q.checkRanges()
+	return nil
 }
 
 // taken holds the ids and keys seen so far, each under its kind.
@@ -101,7 +96,7 @@ func (t taken) once(kind, value string) error {
 }
 
 func (c *Charter) checkProviders() error {
-	seen := c.observersKeys()
+	seen := taken{}
 	for i := range c.Providers {
 		if err := c.Providers[i].check(seen); err != nil {
 			return fmt.Errorf("providers[%d].%w", i, err)
@@ -123,15 +118,12 @@ func (p *Provider) check(seen taken) error {
 		return fmt.Errorf("nodes: needs 1 to %d, in at most %d bytes", MaxNodes, maxNodesBytes)
 	}
 	for i, n := range p.Nodes {
-		if err := errors.Join(seen.id("name", n.Name), seen.key(nodeKey, n.Key)); err != nil {
+		if err := errors.Join(seen.id("name", n.Name), seen.key("key of a node", n.Key)); err != nil {
 			return fmt.Errorf("nodes[%d].%w", i, err)
 		}
 		if _, _, err := net.SplitHostPort(n.PeerAddr); err != nil {
 			return fmt.Errorf("nodes[%d].peer_addr: needs host:port", i)
 		}
-	}
-	if err := p.checkPolygons(); err != nil {
-		return err
 	}
 	if p.Quotas != nil {
 		return p.Quotas.check()

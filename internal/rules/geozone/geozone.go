@@ -45,8 +45,6 @@ type File struct {
 	Zones []Zone
 	// ValidFrom is set if the file says that it, or any of it, is not in force yet.
 	ValidFrom time.Time
-	// Digest tells one upload from another. Whoever received the file sets it.
-	Digest uint64
 }
 
 // Zone is one zone of a file.

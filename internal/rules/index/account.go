@@ -27,8 +27,6 @@ type account struct {
 	spent spent
 	keys  pastKeys
 	brand Brand
-	// outrankings is replaced, and never changed in place.
-	outrankings []Outranking
 
 	// Derived from its entries.
 	usage      Usage
@@ -45,8 +43,6 @@ type Usage struct {
 	Entries, Volumes, Hazards int64
 	// HeldM2Hours is area times duration, summed over its reservations.
 	HeldM2Hours int64
-	// CrewedM2 is the area of its envelopes: see crewed.go.
-	CrewedM2 int64
 	// StoredBytes includes tombstones.
 	StoredBytes int64
 }
@@ -64,10 +60,6 @@ func (u *Usage) add(e *Entry, sign int64) {
 	switch e.Kind {
 	case Reservation:
 		u.HeldM2Hours += sign * e.weight.m2Hours
-	case Restriction:
-		if e.IsEnvelope() {
-			u.CrewedM2 += sign * EnvelopeM2(e.Plan)
-		}
 	case Hazard:
 		if e.countsAsHazard() {
 			u.Hazards += sign
@@ -112,9 +104,6 @@ func (a *account) afford(q charter.Quotas, old, e *Entry) *Verdict {
 	u.add(old, -1)
 	u.add(e, +1)
 	switch {
-	case e.IsEnvelope() && u.CrewedM2 > max(was.CrewedM2, crewedShareM2(q, e.Plan)):
-		return because(OverQuota, "%s may close %d km² at once for crewed aircraft, of which a quarter is kept for slow ones", a.id, q.Crewed())
-	case e.IsEnvelope(): // No flight's use of another quota may keep an aircraft from being shown.
 	case u.Hazards > max(was.Hazards, q.Hazards):
 		return because(OverQuota, "%s may have %d hazards at once", a.id, q.Hazards)
 	case u.HeldM2Hours > max(was.HeldM2Hours, q.HeldKm2Hours*1_000_000):

@@ -33,34 +33,25 @@ type alarms struct {
 
 func newAlarms(of func(*Entry) (int64, bool)) alarms {
 	a := alarms{btree.NewBTreeGOptions(func(a, b alarm) bool {
-		return a.at < b.at || a.at == b.at && idLess(a.id, b.id)
+		return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0
 	}, btree.Options{NoLocks: true}), new(atomic.Int64), of}
 	a.next.Store(geo.Forever)
 	return a
 }
 
-// alarmOf returns the zero alarm for an entry that has none. e may be nil.
-func (a alarms) alarmOf(e *Entry) (_ alarm, has bool) {
-	at, has := a.of(e)
-	if !has {
-		return alarm{}, false
-	}
-	ends, place := e.overdue()
-	return alarm{at, e.ID, ends, place}, true
-}
-
 // replace follows a change of entry. Either may be nil.
 func (a alarms) replace(old, e *Entry) {
-	was, had := a.alarmOf(old)
-	is, has := a.alarmOf(e)
-	if had == has && was == is {
+	was, had := a.of(old)
+	at, has := a.of(e)
+	if !had && !has {
 		return
 	}
 	if had {
-		a.Delete(was)
+		a.Delete(alarm{at: was, id: old.ID})
 	}
 	if has {
-		a.Set(is)
+		ends, place := e.overdue()
+		a.Set(alarm{at, e.ID, ends, place})
 	}
 	if first, ok := a.Min(); ok {
 		a.next.Store(first.at)
@@ -162,9 +153,6 @@ func (s *state) publishHazard(flight *Entry, p *geo.Plan) {
 	if hazard.ID = old.id; old.entry == nil {
 		hazard.ID = s.unusedID(token)
 	}
-	if old.entry.trails() {
-		hazard.takeTrail(old.entry)
-	}
 	s.write(old, hazard, newShape(p))
 }
 
@@ -207,8 +195,8 @@ func (s *state) cancel(r row) *Entry {
 	switch e := r.entry; {
 	case e.Seen != nil || len(e.Older) > 0:
 		s.keepSkyFormat3(e)
-	case e.isFlight() && e.State.Flying() && !s.before4.Load(): // Even if it has not reported, it may yet.
-		s.leaveTrail(e)
+	case e.isFlight() && len(e.Places) > 0:
+		s.leavePlaces(e)
 	case !e.isFlight() || !e.inTheAir() || s.former.Load():
 		return s.close(r, Cancelled)
 	}
@@ -236,16 +224,13 @@ func (s *state) ownsClosed(party string, flight ID) bool {
 	if e := s.row(flight).entry; e != nil {
 		return e.State.Closed() && e.Owner == party
 	}
-	drawn := cmp.Or(s.indexHazard(flight).entry, s.dormant.of(flight))
+	drawn := s.indexHazard(flight).entry
 	return flight.brand() == s.accounts[party].brand || drawn != nil && drawn.Owner == party
 }
 
 // land withdraws the hazards that a cancelled flight left, once it is said to be down. Its owner, or the bearer
 // of its secret, withdraws them all, and any other provider its own. The flight's tombstone may have gone by then.
 func (s *state) land(party string, c *Close) {
-	if len(s.hazards[c.ID]) == 0 {
-		return
-	}
 	e := s.row(c.ID).entry
 	if e != nil && !e.State.Closed() {
 		return

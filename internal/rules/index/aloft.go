@@ -39,11 +39,6 @@ func (x *Index) Present() int64 { return x.state.Load().shownPresent.Load() }
 type Conduct struct {
 	// Places are where its drone may be. A hazard has those that were declared, or that a cancelled flight left.
 	Places Places
-	// catches are those of the entries that it has been let out of: see exit.go.
-	catches catches
-	// tether is set only for a hazard that trails a cancelled flight's drone: see trail.go.
-	tether *tether
-	sightings
 	// Restated is the Cursor of the last Change that made the flight off nominal or brought it back,
 	// or that a declaration made. Declared is that of the last declaration.
 	Restated, Declared uint64
@@ -64,6 +59,8 @@ type Conduct struct {
 	brief bool
 	// beginsAloft says that the plan was changed in the air, and that its first volume is no pad.
 	beginsAloft bool
+
+	sightings
 }
 
 func (c *Conduct) fields(k *codec) {
@@ -81,17 +78,12 @@ func (c *Conduct) fields(k *codec) {
 	for _, set := range []*bool{&c.declared, &c.sticks, &c.brief, &c.beginsAloft} {
 		k.flag(set)
 	}
-	c.catches.fields(k)
-	if optional(k, &c.tether) {
-		c.tether.fields(k)
-	}
 }
 
 // WithoutPositions returns a copy of e that says nothing of where its drone was.
 func (e *Entry) WithoutPositions() *Entry {
 	bare := *e
 	bare.Places, bare.Seen, bare.Waiting, bare.Began, bare.Older = nil, nil, nil, nil, nil
-	bare.catches, bare.tether = nil, nil
 	return &bare
 }
 
@@ -165,13 +157,9 @@ func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
 }
 
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
-// e comes with catches only if the plan is an exit.
 func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
-	old, first, caught := r.entry, firstVolume(e.Plan), e.catches
+	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
-	if caught != nil {
-		e.catches = caught
-	}
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
 	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
@@ -269,6 +257,18 @@ func (e *Entry) underWay(present int64) bool {
 	}
 	start, _ := e.Plan.Span()
 	return e.inTheAir() || start <= present+ClockLead
+}
+
+// leavePlaces gives the places of a flight that is being cancelled to a hazard, since no report can follow.
+func (s *state) leavePlaces(flight *Entry) {
+	e := s.restated(flight, max(flight.State, Nonconforming))
+	e.brief = false
+	s.drawHazard(e, false)
+	if r := s.indexHazard(e.ID); r.entry != nil {
+		hazard := *r.entry
+		hazard.Places = e.Places.unbooked()
+		s.swap(s.entries, r, &hazard, nil, s.cursor)
+	}
 }
 
 // placesLeft returns the run time until the last place of an entry, or of its hazards, lapses.

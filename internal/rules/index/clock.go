@@ -133,38 +133,27 @@ func (c *Clock) fields(k *codec) {
 	}
 }
 
-func (c *Clock) check() *Verdict {
-	isTime, isSpan := c.Now > 0 && c.Now <= lastTime, c.Elapsed >= 0 && c.Elapsed <= lastTime
-	if !isTime || !isSpan {
-		return because(Invalid, "the reading is not a time")
-	}
-	return nil
-}
-
 func (c *Clock) prepare(_ *state, party string) step {
-	if v := c.check(); v != nil {
-		return answer(v)
+	if c.Now <= 0 || c.Now > lastTime || c.Elapsed < 0 || c.Elapsed > lastTime {
+		return answer(because(Invalid, "the reading is not a time"))
 	}
 	return func(s *state) *Verdict {
-		was := s.clock
-		s.hear(party, c)
-		s.date(&was)
-		s.followLeap(&was)
-		if added, ended := s.endRound(); ended {
-			s.clock.lent = min(s.clock.lent+added, longestStep/2)
+		if s.before4.Load() {
+			s.hearBefore4(party, c)
+		} else {
+			was := s.clock
+			s.hear(party, c)
+			s.date(&was)
+			s.followLeap(&was)
 		}
-		s.actOnTime()
+		s.endRound()
+		s.fence.age(s.seq, s.clock.steady)
+		s.lapseTickets()
+		s.lapseClaims()
+		s.expire()
+		s.sky.settleSoon()
 		return &Verdict{Outcome: Done}
 	}
-}
-
-// actOnTime does what has fallen due by a reading.
-func (s *state) actOnTime() {
-	s.fence.age(s.seq, s.clock.steady)
-	s.lapseTickets()
-	s.lapseClaims()
-	s.expire()
-	s.sky.settleSoon()
 }
 
 // followLeap brings what the index has dated into line with a time that has leapt or gone back. A new pool's first time is no leap.
@@ -207,8 +196,8 @@ func (s *state) earliestPossible() int64 {
 	return s.clock.earliest
 }
 
-// endRound ends the present round, if a majority has been heard in it. It returns what it added to run time to make up a short round.
-func (s *state) endRound() (added int64, ended bool) {
+// endRound ends the present round, if a majority has been heard in it.
+func (s *state) endRound() {
 	members, heard := s.rules.Load().charter, 0
 	for i := range members.Providers {
 		if s.accounts[members.Providers[i].ID].watch.heard {
@@ -216,15 +205,16 @@ func (s *state) endRound() (added int64, ended bool) {
 		}
 	}
 	if heard < members.Majority() {
-		return 0, false
+		return
 	}
-	added = max(0, s.clock.steadyAtRound+leastRound-s.clock.steady)
-	s.clock.steady += added
+	short := max(0, s.clock.steadyAtRound+leastRound-s.clock.steady)
+	if s.clock.steady += short; !s.before4.Load() {
+		s.clock.lent = min(s.clock.lent+short, longestStep/2)
+	}
 	s.clock.steadyAtRound = s.clock.steady
 	for _, a := range s.accounts {
 		a.watch.heard, a.watch.roundsLeft = false, max(0, a.watch.roundsLeft-1)
 	}
-	return added, true
 }
 
 // setTimeBack makes pool time no later than to, and forgets what the stopwatches have counted. The next reading moves the present.

@@ -200,12 +200,7 @@ func TestAnAmendmentBringsBackTimeThatRanAway(t *testing.T) {
 
 // Clocks step, seats stop and restart, readings come late, and one provider may send
 // anything. While two running providers have right clocks, pool time is never ahead.
-func TestPoolTimeUnderDrawnClockSteps(t *testing.T) { drawClockSteps(t, true) }
-
-// Nodes that start with fast clocks give the log of an outage in which the others' clocks stood still.
-func TestThePresentIsNeverAheadUnlessNodesStartWithFastClocks(t *testing.T) { drawClockSteps(t, false) }
-
-func drawClockSteps(t *testing.T, mayStartFast bool) {
+func TestPoolTimeUnderDrawnClockSteps(t *testing.T) {
 	steps := []int64{0, 0, 0, 5 * second, hour, year, -5 * second, -hour, -year}
 	for seed := range uint64(40) {
 		r, s := rand.New(rand.NewPCG(seed, 23)), newSeats(t)
@@ -224,9 +219,6 @@ func drawClockSteps(t *testing.T, mayStartFast bool) {
 			}
 			before := s.Now()
 			for _, party := range parties {
-				if !mayStartFast && s.truth-s.started[party] < 2*second && s.offset[party] > 0 {
-					s.skew(0, party)
-				}
 				if s.truth += readingEvery / 5; !s.down[party] {
 					queued[party] = append(queued[party], s.reading(party))
 				}
@@ -243,7 +235,6 @@ func drawClockSteps(t *testing.T, mayStartFast bool) {
 			}
 			require.GreaterOrEqual(t, s.Now(), before, "seed %d", seed)
 			require.LessOrEqual(t, max(s.Now(), s.Earliest()), s.truth, "seed %d", seed)
-			require.True(t, mayStartFast || s.Present() <= s.truth+ClockLead, "seed %d", seed)
 		}
 		s.skew(0, parties...)
 		s.start(parties...)

@@ -10,8 +10,8 @@ import (
 // a closed region. A drone in the air cannot wait for the region to open. If its present flight
 // touches the region, it may go anywhere there, for as long as it flies on without a break.
 
-// closedRegions returns the regions that refuse the part of the plan after a time, less any volumes that are excused.
-func (f *filing) closedRegions(s *state, after int64, excused func(i int) bool) []string {
+// closedRegions returns the regions that refuse the part of the plan after a time.
+func (f *filing) closedRegions(s *state, after int64) []string {
 	if len(f.barring) == 0 || s.former.Load() {
 		return f.closedRegionsFormer()
 	} else if f.asksNoMore(s) {
@@ -29,9 +29,9 @@ func (f *filing) closedRegions(s *state, after int64, excused func(i int) bool) 
 				landsAt = end
 			}
 		}
-		return !r.bars(ordinal, f.party, f.Priority, next.Plan, after, func(i int) bool {
+		return !r.bars(ordinal, f.Priority, next.Plan, after, func(i int) bool {
 			start, _ := next.Plan.Times(i)
-			return start < landsAt || held(i) || excused(i)
+			return start < landsAt || held(i)
 		})
 	})
 }
@@ -39,7 +39,7 @@ func (f *filing) closedRegions(s *state, after int64, excused func(i int) bool) 
 // closedAround reports whether a region's terms keep out what is left of the flight that a drone is on.
 // One that is late or off its plan may be anywhere along it.
 func (r *rules) closedAround(ordinal int, e *Entry, present int64) bool {
-	if e == nil || !e.InAir(present) || e.catches.wereLetThrough() {
+	if e == nil || !e.InAir(present) {
 		return false
 	}
 	_, landsAt := Unbroken(e.Plan, present)
@@ -47,7 +47,7 @@ func (r *rules) closedAround(ordinal int, e *Entry, present int64) bool {
 	if e.State != Activated || e.Overdue {
 		after = geo.Always
 	}
-	return r.bars(ordinal, e.Owner, e.Priority, e.Plan, after, func(i int) bool {
+	return r.bars(ordinal, e.Priority, e.Plan, after, func(i int) bool {
 		start, _ := e.Plan.Times(i)
 		return start >= landsAt
 	})

@@ -29,13 +29,8 @@ type filing struct {
 	weight      weight
 	barring     []string
 	barredUnder *rules
-	// entersPad says that the granted plan enters a rival's pad under those rules. displaced is what it newly outranks.
-	entersPad bool
-	displaced displaced
 	// overlapped is what the granted plan overlaps.
 	overlapped []*Entry
-	// catches are the flight's from now on, if the plan is an exit: see exit.go.
-	catches catches
 	// kept and added are the parts of an off-nominal intent, as split by that cleared plan.
 	kept, added, splitBy *geo.Plan
 }
@@ -145,7 +140,6 @@ func (f *filing) derive(r *rules) {
 	}
 	if f.survey != nil && f.barredUnder != r {
 		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.Plan), r
-		f.entersPad = r.entersRivalsPad(f.party, granted.Plan)
 	}
 }
 
@@ -216,14 +210,12 @@ func (f *filing) apply(s *state) *Verdict {
 	if counted != nil && counted.Owner != f.party {
 		counted = nil
 	}
-	if over := s.accounts[f.party].afford(s.quotasAt(f.party, v.QuotaPriority(e.Priority)), counted, e); over != nil {
+	if over := s.accounts[f.party].afford(s.quotasAt(f.party, e.Priority), counted, e); over != nil {
 		return over.about(old.entry)
 	}
-	f.countOutranking(s)
 	switch {
 	case !e.isFlight() || !e.State.Flying():
 	case !s.before4.Load():
-		e.catches = f.catches
 		return v.about(s.followNewPlan(old, e, f.granted))
 	case !s.former.Load():
 		return v.about(s.replan(old, e, f.granted))
@@ -252,28 +244,22 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
-	after, beyondRoom := geo.Always, false
-	f.catches, f.places.leaving = nil, leaver{}
+	after := geo.Always
 	hits, deferred := f.survey.overlapped(after)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full}
-	v.Conflicts = f.conflicts(s, hits, after)
-	f.shutOut(s, v, after, noVolume)
+	v.Conflicts, v.ClosedRegions = f.conflicts(s, hits, after), f.closedRegions(s, after)
 	if len(v.Conflicts) > 0 && !s.legacy.Load() || len(v.ClosedRegions) > 0 && !s.former.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
 		after = s.shownNow.Load()
 		hits, _ = f.survey.overlapped(after)
-		v.Conflicts, beyondRoom = f.leave(s, f.conflicts(s, hits, after), after)
+		v.Conflicts = f.conflicts(s, hits, after)
 		if len(v.ClosedRegions) > 0 {
-			f.shutOut(s, v, after, noVolume)
-		}
-		if len(v.ClosedRegions) > 0 && len(v.Conflicts) == 0 {
-			f.letThrough(s, v, after)
+			v.ClosedRegions = f.closedRegions(s, after)
 		}
 		if _, end := f.granted.Plan.Span(); len(v.Conflicts) == 0 && end > after {
 			f.granted = newShape(withoutPast(f.survey.shape.Plan, after))
 			f.weight = weigh(f.granted.Plan)
 		}
-		v.smallExit = f.isSmallExit()
 	}
 	places := f.places.against(f.survey.shape)
 	if places.crowded {
@@ -282,11 +268,6 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	v.Conflicts = places.joinedTo(v.Conflicts)
 	if len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.places.mustWait(f.survey.shape) {
 		return timeBehind(), false
-	}
-	if f.Priority > 0 && len(v.Conflicts)+len(v.ClosedRegions) == 0 && !s.before4.Load() {
-		if over := f.limitOutranking(s); over != nil {
-			return over, false
-		}
 	}
 	f.overlapped, v.Standing = entriesOf(hits), f.survey.standing(s, after)
 	for _, e := range f.overlapped {
@@ -297,9 +278,6 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	// The sweep avoids even overlaps that may be kept. If those were all, the window was not full.
 	v.WindowFull = v.WindowFull && (len(v.Conflicts) > 0 || s.legacy.Load())
 	v.Reason = v.refusal()
-	if beyondRoom {
-		v.Reason = beyondItsRoom
-	}
 	if v.Reason == "" && f.Standard != nil && f.Standard.Unproved {
 		v.Reason = "the key has not passed"
 	}
@@ -312,17 +290,16 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 // entry makes the version that an accepted commit puts in force.
 func (f *filing) entry(s *state, old *Entry) *Entry {
 	owner := s.accounts[f.party].id
-	e := f.lodge(s, old, &Entry{
+	e := &Entry{
 		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared,
 		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.Plan,
 		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, Notice: f.Notice, StateSince: s.present(), weight: f.weight,
-	})
+	}
 	if e.Token == (Token{}) {
 		e.Token = newToken(f.Nonce, s.seq)
 	}
 	if f.survey != nil {
 		e.Delay, e.Alternative = f.survey.delay, uint8(f.alternative)
-		e.LacksPast = f.granted != f.survey.shape && e.hasForebears() && !s.before4.Load()
 	}
 	if f.Source == FromFlight && !s.former.Load() {
 		e.Seal, e.PlannedOn = f.Seal, f.Basis

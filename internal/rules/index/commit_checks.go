@@ -106,9 +106,6 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 // Repeats reports whether c is the request that made e, an entry with its ID. Once e has given back,
 // only the token that it replaced shows that, since any other request may be asking for the whole plan again.
 func (c *Commit) Repeats(e *Entry) bool {
-	if e.ShiftedIn != 0 { // The request is asking for the times that the flight had before.
-		return false
-	}
 	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint &&
 		(c.replaced(e) || !e.GivenBack && (c.IfMatch == Token{} || c.IfMatch == anyToken))
 }
@@ -124,9 +121,6 @@ func (c *Commit) checkRights(s *state, party string, old *Entry) *Verdict {
 	}
 	if c.Priority > member.MaxPriority && (c.Kind != Hazard || s.former.Load()) && !c.onlyGivesBack(s, old) { // A hazard outranks nothing.
 		return because(Forbidden, "priority: the charter lets %s use 0 to %d", party, member.MaxPriority)
-	}
-	if c.Authority == Crewed && !s.before4.Load() {
-		return c.checkEnvelope(s)
 	}
 	if c.Kind == Restriction && c.Standard == nil {
 		return s.checkAuthority(party, c.Authority)

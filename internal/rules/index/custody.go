@@ -29,36 +29,35 @@ func (e *Entry) CustodyTime(present int64) int64 {
 
 // Custody is one field of one entry, so there is exactly one custodian whatever crashes.
 func (c *Handoff) prepare(s *state, party string) step {
-	s.findLegsAhead(c.ID)
-	return on(c.ID, func(s *state, r row) *Verdict { return s.handOff(r, party, c.At, s.present()) })
-}
-
-func (s *state) findLegsAhead(flight ID) {
 	s.mu.RLock()
-	ahead := s.row(flight)
+	ahead := s.row(c.ID)
 	s.mu.RUnlock()
 	if ahead.entry != nil && ahead.entry.checkFlying() == nil {
-		ahead.slot.legsIn(s.rules.Load().regionsFor(ahead.entry.Owner))
+		ahead.slot.legsIn(s.rules.Load().regions)
 	}
-}
-
-// handOff gives party custody of a flight, no sooner than at, if it is due.
-func (s *state) handOff(r row, party string, at, present int64) *Verdict {
-	if v := r.entry.checkFlying(); v != nil {
-		return v
-	}
-	if r.entry.Custodian == party {
-		return &Verdict{Outcome: Repeated}
-	}
-	at = max(at, r.entry.CustodyTime(present))
-	regions := s.rules.Load().regionsFor(r.entry.Owner)
-	if at > present+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(regions), at) != party {
-		return because(WrongState, "custody is not due to pass to %s", party)
-	}
-	e := *r.entry
-	e.Custodian, e.CustodySince = s.accounts[party].id, at
-	s.write(r, &e, nil)
-	return &Verdict{Outcome: Done, Entry: &e}
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := r.entry.checkFlying(); v != nil {
+			return v
+		}
+		if r.entry.Custodian == party {
+			return &Verdict{Outcome: Repeated}
+		}
+		present := s.present()
+		if s.former.Load() {
+			present = s.clock.now
+		}
+		at := max(c.At, r.entry.CustodyTime(present))
+		if s.before4.Load() {
+			at = max(at, r.entry.CustodySince)
+		}
+		if at > present+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(s.rules.Load().regions), at) != party {
+			return because(WrongState, "custody is not due to pass to %s", party)
+		}
+		e := *r.entry
+		e.Custodian, e.CustodySince = s.accounts[party].id, at
+		s.write(r, &e, nil)
+		return &Verdict{Outcome: Done, Entry: &e}
+	})
 }
 
 type itinerary struct {

@@ -208,16 +208,13 @@ func (s *state) endDoubt() {
 }
 
 func (s *state) turn(turn Turn) {
-	s.queueTurn(turn)
-	s.clock.dating.began = turn.At
-}
-
-// queueTurn completes a turn, and keeps it for tellTurns.
-func (s *state) queueTurn(turn Turn) {
 	d := &s.clock.dating
 	turn.SetBacks = d.setBacks
 	turn.Open, turn.Cursor = s.all()
 	d.turns = append(d.turns, turn)
+	if !s.before4.Load() {
+		d.began = turn.At
+	}
 }
 
 func (x *Index) tellTurns(s *state) {

@@ -11,83 +11,64 @@ import (
 // smallHazard is the most vertices of a declaration that counts against no quota. It allows each volume eight.
 const smallHazard = 8 * MaxHazardVolumes
 
-func (c *Stray) check() *Verdict {
-	offNominal := c.State == Nonconforming || c.State == Contingent
-	if !offNominal || c.Plan != nil && c.Plan.Len() > MaxHazardVolumes {
-		return because(Invalid, "a declaration has at most %d volumes, and makes its flight nonconforming or contingent", MaxHazardVolumes)
-	}
-	return nil
-}
-
-// checkMayStray refuses a declaration from a provider that does not watch the flight, or for a drone that cannot have taken off.
-func (s *state) checkMayStray(party string, flight *Entry) *Verdict {
-	if v := flight.checkWatcher(party); v != nil {
-		return v
-	}
-	if !flight.underWay(s.mayBe(s.present()) + HazardLife) {
-		return because(WrongState, "the plan begins in over %d minutes, and the drone has not reported from the air: "+
-			"if it has taken off, report its position first", HazardLife/(60*second))
-	}
-	return nil
-}
-
 func (c *Stray) prepare(s *state, party string) step {
-	if v := c.check(); v != nil {
-		return answer(v)
+	if s.former.Load() {
+		return c.prepareFormer(s, party)
+	}
+	if c.State != Nonconforming && c.State != Contingent || c.Plan != nil && c.Plan.Len() > MaxHazardVolumes {
+		return answer(because(Invalid, "a declaration has at most %d volumes, and makes its flight nonconforming or contingent", MaxHazardVolumes))
 	}
 	publish, why := func(*state, *Entry) *Verdict { return nil }, byWord
 	if c.Plan != nil {
 		publish, why = c.prepareVolumes(s, party), byVolumes
 	}
 	return on(c.ID, func(s *state, r row) *Verdict {
-		if v := s.checkMayStray(party, r.entry); v != nil {
+		if v := r.entry.checkWatcher(party); v != nil {
 			return v
+		}
+		settle := s.follow
+		if s.before4.Load() {
+			settle = s.settle
+		}
+		if !r.entry.underWay(s.mayBe(s.present()) + HazardLife) {
+			return because(WrongState, "the plan begins in over %d minutes, and the drone has not reported from the air: "+
+				"if it has taken off, report its position first", HazardLife/(60*second))
 		}
 		e := s.restated(r.entry, max(c.State, r.entry.State))
 		if v := publish(s, r.entry); v != nil {
 			return v
 		}
-		return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, why)}
+		return &Verdict{Outcome: Done, Entry: settle(r, e, nil, why)}
 	})
 }
 
 // prepareVolumes returns a step that makes c's volumes the sender's hazard for a flight, or else refuses them.
 func (c *Stray) prepareVolumes(s *state, party string) func(*state, *Entry) *Verdict {
 	sh, w, spaces := newShape(c.Plan), weigh(c.Plan), spacesOf(c.Plan)
-	near := byPlan(s.get(c.ID), c.staysNear)
+	near := byPlan(s.get(c.ID), func(flight *geo.Plan) bool { return c.staysNear(flight, false) })
 	return func(s *state, flight *Entry) *Verdict {
 		if v := c.checkVolumes(s, party, flight, near); v != nil {
 			return v
 		}
-		hazard := c.hazard(s, party, flight, w)
-		hazard.Places = s.placesOver(c.Plan, spaces)
-		return s.declare(hazard, sh)
+		old, owner := s.hazardOf(c.ID, party), s.accounts[party]
+		hazard := &Entry{
+			ID: old.id, Kind: Hazard, Source: flight.Source, State: max(c.State, flight.State), Owner: owner.id, Custodian: owner.id,
+			Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID, StateSince: s.present(), weight: w,
+		}
+		_, hazard.Expires = c.Plan.Span()
+		if !s.before4.Load() {
+			hazard.Places = s.placesOver(c.Plan, spaces)
+		}
+		if v := owner.afford(s.rules.Load().quotas(party), old.entry, hazard); v != nil {
+			v.Reason += ": declare volumes with at most 128 vertices in all, which no quota refuses"
+			return v
+		}
+		if old.entry == nil {
+			hazard.ID = s.unusedID(hazard.Token)
+		}
+		s.write(old, hazard, sh)
+		return nil
 	}
-}
-
-// hazard makes the entry for c's volumes, with no ID yet.
-func (c *Stray) hazard(s *state, party string, flight *Entry, w weight) *Entry {
-	owner := s.accounts[party].id
-	_, end := c.Plan.Span()
-	return &Entry{
-		Kind: Hazard, Source: flight.Source, State: max(c.State, flight.State), Owner: owner, Custodian: owner,
-		Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID, StateSince: s.present(), Expires: end, weight: w,
-	}
-}
-
-// declare puts a hazard in place of its owner's last for that flight, unless a quota refuses it.
-func (s *state) declare(hazard *Entry, sh *shape) *Verdict {
-	old := s.hazardOf(hazard.Flight, hazard.Owner)
-	hazard.ID = old.id
-	if v := s.accounts[hazard.Owner].afford(s.rules.Load().quotas(hazard.Owner), old.entry, hazard); v != nil {
-		v.Reason += ": declare volumes with at most 128 vertices in all, which no quota refuses"
-		return v
-	}
-	if old.entry == nil {
-		hazard.ID = s.unusedID(hazard.Token)
-	}
-	s.write(old, hazard, sh)
-	return nil
 }
 
 // countsAsHazard reports whether a hazard counts against its owner's quota. Those that every drone may
@@ -98,29 +79,24 @@ func (e *Entry) countsAsHazard() bool {
 
 // checkVolumes refuses volumes that last too long or reach too far. near is staysNear for the flight's plan.
 func (c *Stray) checkVolumes(s *state, party string, flight *Entry, near func(*Entry) bool) *Verdict {
-	if v := c.checkBounds(s, s.latestFor(party), flight, near); v != nil {
-		return v
+	start, end := c.Plan.Span()
+	switch now := s.clock.now; {
+	case end <= now || end > s.latestFor(party)+HazardLife+ClockLead || start < now-MaxWindow:
+		return because(Invalid, "a hazard must end within the next %d s, and have started within a day", HazardLife/second)
+	case !near(flight):
+		return because(Invalid, "a hazard must stay within %d m of its flight", HazardReachM)
+	case s.legacy.Load():
+		return nil
 	}
 	return c.checkReach(s, flight)
 }
 
-func (c *Stray) checkBounds(s *state, latest int64, flight *Entry, near func(*Entry) bool) *Verdict {
-	start, end := c.Plan.Span()
-	switch now := s.clock.now; {
-	case end <= now || end > latest+HazardLife+ClockLead || start < now-MaxWindow:
-		return because(Invalid, "a hazard must end within the next %d s, and have started within a day", HazardLife/second)
-	case !near(flight):
-		return because(Invalid, "a hazard must stay within %d m of its flight", HazardReachM)
-	}
-	return nil
-}
-
 // staysNear gives the benefit of the doubt to a hazard that is near its flight's boxes, and too costly to place better.
-func (c *Stray) staysNear(flight *geo.Plan) bool {
-	return c.staysNearBy(geo.NewMeter(2*baseWork), flight)
-}
-
-func (c *Stray) staysNearBy(m *geo.Meter, flight *geo.Plan) bool {
+func (c *Stray) staysNear(flight *geo.Plan, legacy bool) bool {
+	m := geo.NewMeter(2 * baseWork)
+	if legacy {
+		m = nil
+	}
 	for i := range c.Plan.Len() {
 		if !m.StaysWithin(c.Plan, i, flight, HazardReachM) {
 			return false
@@ -149,6 +125,9 @@ func byPlan[T any](e *Entry, f func(*geo.Plan) T) func(*Entry) T {
 // latestFor is the latest that it may be now, by the pool's clocks or by party's own.
 // A provider that doubts the pool's time may keep a hazard for longer, by up to a day.
 func (s *state) latestFor(party string) int64 {
+	if s.legacy.Load() {
+		return s.clock.now
+	}
 	return max(s.latest(), min(s.accounts[party].watch.last.Now, s.present()+MaxWindow))
 }
 
@@ -171,10 +150,21 @@ func (s *state) unusedID(seed Token) ID {
 	return NewID(sum[:])
 }
 
-func (c *Recover) prepare(_ *state, party string) step {
+func (c *Recover) prepare(s *state, party string) step {
+	if s.former.Load() {
+		return c.prepareFormer(party)
+	}
 	return on(c.ID, func(s *state, r row) *Verdict {
-		if v := c.check(party, r.entry); v != nil {
+		switch v := r.entry.checkFlying(); {
+		case party != r.entry.Owner:
+			return because(Forbidden, "only its owner can say that a flight is back inside its plan")
+		case v != nil:
 			return v
+		case c.Basis < r.entry.alarmed:
+			return because(Superseded, "the flight has been found off nominal since")
+		}
+		if s.before4.Load() {
+			return s.recoverFormat3(r)
 		}
 		e, present := s.restated(r.entry, Activated), s.present()
 		if e.Places.Newest() != nil { // The operator's word is newer than the last report, but frees none of its places.
@@ -189,18 +179,6 @@ func (c *Recover) prepare(_ *state, party string) step {
 		}
 		return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byWord)}
 	})
-}
-
-func (c *Recover) check(party string, flight *Entry) *Verdict {
-	switch v := flight.checkFlying(); {
-	case party != flight.Owner:
-		return because(Forbidden, "only its owner can say that a flight is back inside its plan")
-	case v != nil:
-		return v
-	case c.Basis < flight.alarmed:
-		return because(Superseded, "the flight has been found off nominal since")
-	}
-	return nil
 }
 
 func noSkyNow() *Verdict {

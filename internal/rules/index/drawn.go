@@ -72,7 +72,7 @@ func (e *Entry) hazardSpace(drawn *Entry, present int64) (volumes []geo.Volume) 
 	passesOver := e.State == Contingent && drawn != nil && isCylinder(drawn.Plan.Volume(0))
 	padWillDo, hasLeftPlan := !e.declared && !passesOver, newest.Course.Astray() && !newest.doubted
 	for _, p := range slices.Concat(Places{newest}, e.Places) {
-		space := []geo.Volume{p.blur.grow(round(p.Fix)[0])}
+		space := round(p.Fix)
 		switch {
 		case p.Course == noCourse, p.Course == inPlan && hasLeftPlan:
 			continue

@@ -116,9 +116,7 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoRecover}) > 0
 	case *Close:
 		e := x.Get(c.ID) // An end may also have been sent before its flight went off nominal.
-		if c.IfMatch == (Token{}) && e != nil {
-			refused = x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent
-		}
+		refused = c.IfMatch == (Token{}) && e != nil && (x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent)
 	}
 	if refused {
 		return UndoesRefusal

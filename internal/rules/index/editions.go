@@ -1,13 +1,14 @@
 package index
 
 import (
+	"slices"
+
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // A log's hashes are cosigned, so it must be replayed by the rules under which it
-// was written. The files editions_*.go hold the rules that only replay needs, and
-// editions_commands.go chooses them. Where a rule differs by a line, the live rule tests a switch.
+// was written. This file holds all that differs for logs of earlier releases.
 //
 // Releases before v0.4.0 wrote legacyFormat, and took their edition (0, 1 or 2) from the
 // charter. v0.4.0 wrote formerFormat, and 280435f format 3. The code has a switch for each, which is
@@ -102,7 +103,7 @@ func (s *state) adopt(party string, p *Prepared) {
 		p.step = answer(because(Invalid, "the command is from an earlier release"))
 	case p.writtenIn != p.preparedIn:
 		s.migrateTo(p.writtenIn)
-		p.step = s.prepare(party, p.command)
+		p.step = p.command.prepare(s, party)
 	}
 }
 
@@ -133,4 +134,17 @@ func (k *codec) format(e *edition) {
 	if k.reading {
 		*e = k.edition
 	}
+}
+
+// hearLegacy made pool time the latest that a majority's last readings had reached, however old.
+func (s *state) hearLegacy(party string, c *Clock) {
+	s.accounts[party].watch = watch{last: Clock{Now: c.Now}, heard: true}
+	members := s.rules.Load().charter
+	var readings []int64
+	for i := range members.Providers {
+		readings = append(readings, s.accounts[members.Providers[i].ID].watch.last.Now)
+	}
+	slices.Sort(readings)
+	now := max(s.clock.now, readings[len(readings)-members.Majority()])
+	s.clock.now, s.clock.steady = now, s.clock.steady+now-s.clock.now
 }

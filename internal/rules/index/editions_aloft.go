@@ -145,16 +145,12 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 		return answer(because(Invalid, "a hazard has 1 to %d volumes, and makes its flight nonconforming or contingent", MaxHazardVolumes))
 	}
 	sh, w := newShape(c.Plan), weigh(c.Plan)
-	staysNear, checkVolumes := c.staysNear, c.checkVolumes
-	if s.legacy.Load() {
-		staysNear, checkVolumes = func(flight *geo.Plan) bool { return c.staysNearBy(nil, flight) }, c.checkVolumesLegacy
-	}
-	near := byPlan(s.get(c.ID), staysNear)
+	near := byPlan(s.get(c.ID), func(flight *geo.Plan) bool { return c.staysNear(flight, s.legacy.Load()) })
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := r.entry.checkWatcher(party); v != nil {
 			return v
 		}
-		if v := checkVolumes(s, party, r.entry, near); v != nil {
+		if v := c.checkVolumes(s, party, r.entry, near); v != nil {
 			return v
 		}
 		_, end := c.Plan.Span()
@@ -179,11 +175,6 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 		}
 		return &Verdict{Outcome: Done, Entry: s.restate(r, hazard.State)}
 	})
-}
-
-// checkVolumesLegacy went by pool time alone, and put no limit on how fast a hazard grew.
-func (c *Stray) checkVolumesLegacy(s *state, _ string, flight *Entry, near func(*Entry) bool) *Verdict {
-	return c.checkBounds(s, s.clock.now, flight, near)
 }
 
 // restate gives a flight a state, and the expiry that its hazards call for.

@@ -51,16 +51,3 @@ func (s *state) hearFormer(party string, c *Clock) {
 		w.paced = max(w.paced, min(c.Now, s.clock.now))
 	}
 }
-
-// hearLegacy made pool time the latest that a majority's last readings had reached, however old.
-func (s *state) hearLegacy(party string, c *Clock) {
-	s.accounts[party].watch = watch{last: Clock{Now: c.Now}, heard: true}
-	members := s.rules.Load().charter
-	var readings []int64
-	for i := range members.Providers {
-		readings = append(readings, s.accounts[members.Providers[i].ID].watch.last.Now)
-	}
-	slices.Sort(readings)
-	now := max(s.clock.now, readings[len(readings)-members.Majority()])
-	s.clock.now, s.clock.steady = now, s.clock.steady+now-s.clock.now
-}

@@ -186,7 +186,7 @@ func (s *state) date3(before int64) {
 	case now < before-ClockLead:
 		d.at, d.setBacks = now, append(slices.Clip(d.setBacks), now)
 		s.turn3(before, now, true)
-		s.redateFormat3(now)
+		s.redate(now)
 	case doubted:
 		d.at = max(before+1, now)
 		// The changes came after those clocks were read, and before now. If the two agree, that dates them.
@@ -214,7 +214,7 @@ func (s *state) turn3(before, at int64, broken bool) {
 	if broken {
 		turn.Until = 0
 	}
-	s.queueTurn(turn)
+	s.turn(turn)
 }
 
 // dated3 is Dated, and recorded3 is Recorded.

@@ -57,7 +57,7 @@ func (c *Presuming) fields(k *codec) {
 	c.Command.fields(k)
 }
 
-func (c *Presuming) prepare(s *state, party string) step { return s.prepare(party, c.Command) }
+func (c *Presuming) prepare(s *state, party string) step { return c.Command.prepare(s, party) }
 
 // presumption is what a Presuming adds to the command inside.
 type presumption struct {

@@ -29,11 +29,3 @@ func (r *rivalry) blocksLegacy(e *Entry) bool {
 	}
 	return !kept
 }
-
-// sameAs is ==, apart from what a legacyRivalry has remembered.
-func (r *rivalry) sameAs(other rivalry) bool {
-	if r.legacy != nil && other.legacy != nil {
-		other.legacy = r.legacy
-	}
-	return *r == other
-}

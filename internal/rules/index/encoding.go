@@ -26,8 +26,6 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*formerSight](),
 	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*formerGiveBack](), reflect.TypeFor[*format3Sight](),
 	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](), reflect.TypeFor[*Sight](),
-	reflect.TypeFor[*Shift](),
-	reflect.TypeFor[*PutPad](),
 }
 
 // Encode returns a command in Format, which every version takes. It does not change c.
@@ -53,7 +51,7 @@ func Decode(data []byte, valid bool, bill *Bill) (Command, error) {
 	}
 	c := newCommand(int(data[1]))
 	k := reader(data[2:])
-	k.edition, k.valid, k.bill, k.lodges = written, valid, bill, bill != nil
+	k.edition, k.valid, k.bill = written, valid, bill
 	c.fields(k)
 	readCall(k, c)
 	if err := k.finish(); err != nil {
@@ -94,7 +92,7 @@ func (c *Commit) fields(k *codec) {
 		k.flag(&c.Trial)
 	}
 	k.key(&c.Key)
-	k.lodgedPlan(&c.Plan, &c.lodging)
+	k.plan(&c.Plan)
 	if !k.legacy {
 		number(k, &c.AnswerBy)
 		c.alternativeFields(k)
@@ -228,9 +226,7 @@ func document[T any](k *codec, v **T, maxBytes int) {
 }
 
 // plan has a length of fixed width, so that it can be written in place.
-func (k *codec) plan(v **geo.Plan) { k.planIn(v, nil) }
-
-func (k *codec) planIn(v **geo.Plan, in geo.Memory) {
+func (k *codec) plan(v **geo.Plan) {
 	var size [4]byte
 	k.array(size[:])
 	if k.reading {
@@ -238,7 +234,7 @@ func (k *codec) planIn(v **geo.Plan, in geo.Memory) {
 		if data := k.take(int(binary.LittleEndian.Uint32(size[:]))); k.legacy {
 			*v, err = k.rare().Decode(data, false)
 		} else {
-			*v, err = k.rare().UnpackPlan(data, k.valid, in)
+			*v, err = k.rare().UnpackPlan(data, k.valid)
 		}
 		if err != nil {
 			k.fail(err)
@@ -258,7 +254,7 @@ func (k *codec) planIn(v **geo.Plan, in geo.Memory) {
 func (e *Entry) fields(k *codec) {
 	k.format(&e.edition)
 	k.array(e.ID[:])
-	enum(k, &e.Kind, dormant)
+	enum(k, &e.Kind, staged)
 	enum(k, &e.Source, FromStandard)
 	enum(k, &e.State, Cancelled)
 	k.flag(&e.Undeclared)
@@ -300,17 +296,13 @@ func (e *Entry) fields(k *codec) {
 			k.array(e.Forebears[:])
 		}
 	}
-	if !k.before4 && e.hasForebears() {
-		number(k, &e.ShiftedIn)
-		k.flag(&e.LacksPast)
-	}
 	if !k.legacy && e.State != Accepted {
 		e.flyingFields(k)
 	}
 	if k.hashing {
 		k.array(e.weight.digest[:])
 	} else {
-		k.lodgedPlan(&e.Plan, &k.lodged)
+		k.plan(&e.Plan)
 	}
 }
 

@@ -97,12 +97,11 @@ const (
 	Hazard                  // where a stray drone may be; blocks all
 	claim                   // defers lower priorities for a second, and no read shows it: see settleClaim
 	staged                  // a zone of a sheaf, which is not in the sky: see sheaves.go
-	dormant                 // a trail that has no hazard yet, and is not in the sky: see dormant.go
 )
 
 // String gives the name that the API uses.
 func (k Kind) String() string {
-	return [...]string{"reservation", "restriction", "hazard", "claim", "staged", "dormant"}[k]
+	return [...]string{"reservation", "restriction", "hazard", "claim", "staged"}[k]
 }
 
 // Source says through which interface an entry was made. Only that one can change it.
@@ -160,20 +159,6 @@ const (
 // A flight that has closed stays as a tombstone, which holds no sky, until its
 // provider has archived it and sends Forget.
 type Entry struct {
-	// Fields with pointers come first, since the garbage collector reads as far as the last of them.
-
-	// Plan is as granted.
-	Plan *geo.Plan
-	// Owner and Custodian are provider ids. Neither is ever empty.
-	Owner, Custodian string
-	// Authority is the id of the authority that published a restriction.
-	Authority string
-	// Notice is what that authority says of it, or nil.
-	Notice *Notice
-	// Seen is where the drone last was, in an entry from before format 4.
-	Seen *Sighting
-	Conduct
-
 	ID     ID
 	Kind   Kind
 	Source Source
@@ -189,11 +174,14 @@ type Entry struct {
 	// Alternative is which of its commit's plans was granted, as in Commit.Offered.
 	Alternative uint8
 	Priority    int
+	// Owner and Custodian are provider ids. Neither is ever empty.
+	Owner, Custodian string
 	// Token changes with the plan and on activation, and at no other time.
 	Token Token
 	// Version starts at 1, and rises by one whenever Token or State changes.
 	Version uint64
-	// Delay is how many microseconds later than asked Plan is. A Shift can make it negative.
+	// Plan is as granted: Delay microseconds later than asked.
+	Plan  *geo.Plan
 	Delay int64
 	// Fingerprint is that of the request that set Plan.
 	Fingerprint Fingerprint
@@ -210,16 +198,19 @@ type Entry struct {
 	Seal uint64
 	// PlannedOn is the Basis of the commit that set a flight's plan, which no other plan of it shares. It goes into the secret.
 	PlannedOn uint64
-	// ShiftedIn is the Mark of the last Shift that has moved Plan, or 0 if Plan is where its request put it.
-	ShiftedIn uint64
 	// ActivatedWith is the token that activation replaced, for as long as that plan is in force.
 	ActivatedWith Token
 	// GivenBack says that Plan is less than was granted.
 	GivenBack bool
-	// LacksPast says that a flight was granted its Plan without the part that was over, which may be its take-off.
-	LacksPast bool
+	// Seen is where the drone last was, in an entry from before format 4.
+	Seen *Sighting
+	Conduct
 	// Flight is the flight that a hazard is about.
 	Flight ID
+	// Authority is the id of the authority that published a restriction.
+	Authority string
+	// Notice is what that authority says of it, or nil.
+	Notice *Notice
 	// StateSince is when State was set.
 	StateSince int64
 	// CustodySince is when custody last passed, or zero. It goes back only if the present has.

@@ -23,8 +23,6 @@ type Index struct {
 	echoes    byProvider[echoes]
 	calls     byProvider[calls]
 	forecasts byProvider[forecast]
-	// serves is the one provider whose calls are remembered, or "" for all.
-	serves string
 	// callsSince is the Seq from which this node has applied the log itself.
 	callsSince atomic.Uint64
 	// writing counts this node's own writes that are under way.
@@ -115,7 +113,7 @@ func (x *Index) PrepareCommand(party string, c Command) *Prepared {
 func (x *Index) prepare(party string, c Command, p *Prepared) *Prepared {
 	s := x.state.Load()
 	p.command, p.preparedIn = c, s.edition()
-	p.step = s.prepare(party, c)
+	p.step = c.prepare(s, party)
 	if outer, ok := c.(*Presuming); ok {
 		p.command, p.presumed = outer.Command, &presumption{revokedKey(party), outer.Since}
 	}

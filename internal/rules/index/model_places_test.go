@@ -93,16 +93,21 @@ func stretch(p *geo.Plan, after int64) (start, end int64) {
 }
 
 // closedTo returns the regions whose terms refuse the part of a plan after a time.
-func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64, inRoom func(geo.Volume) bool) (closed []string) {
+func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) (closed []string) {
 	old, now, present := p.Get(c.ID), p.Now(), p.Present()
 	for _, provider := range p.Charter().Providers {
+		region := geo.Volume{FloorM: geo.MinAltitudeM, CeilingM: geo.MaxAltitudeM}
+		for _, corner := range provider.Region {
+			region.Polygon = append(region.Polygon, geo.LngLat{Lng: corner[0], Lat: corner[1]})
+		}
 		barred := func(v geo.Volume, priority int, after int64) bool {
 			return slices.ContainsFunc(p.Terms(provider.ID), func(terms Closure) bool {
-				return priority < min(terms.BelowPriority, 100) && max(terms.Start, after, v.Start) < min(terms.End, v.End)
-			}) && bruteGoverns(p.Charter(), provider.ID, party, v)
+				region.Start, region.End = max(terms.Start, after), terms.End
+				return priority < terms.BelowPriority && region.Start < region.End && bruteOverlap(plan(v), plan(region))
+			})
 		}
 		landsAt := geo.Always // A drone that is in the region may fly on there without a break.
-		if old.underWay(present) && old.Kind == Reservation && !old.catches.wereLetThrough() {
+		if old != nil && old.Kind == Reservation && old.underWay(present) {
 			_, oldEnd := stretch(old.Plan, present)
 			from := present
 			if old.State != Activated || old.Overdue {
@@ -116,15 +121,9 @@ func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64, inR
 		if provider.ID != party && slices.ContainsFunc(whole.Volumes(), func(v geo.Volume) bool {
 			held := old != nil && old.Kind == Reservation && c.Priority >= old.Priority &&
 				(v.End <= now || bruteKeeps(old.Plan, plan(v), withoutPast(plan(v), now)))
-			excused := held || v.Start < landsAt || inRoom(v)
-			return barred(v, c.Priority, after) && !excused
+			return barred(v, c.Priority, after) && v.Start >= landsAt && !held
 		}) {
 			closed = append(closed, provider.ID)
-		}
-	}
-	for _, pad := range brutePads(p, party, c, whole, after, inRoom) {
-		if c.Priority == 0 && !slices.Contains(closed, pad.Owner) {
-			closed = append(closed, pad.Owner)
 		}
 	}
 	return closed

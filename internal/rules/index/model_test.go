@@ -130,16 +130,10 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	whole := c.Plan.Shift(v.Delay)
 	granted := whole
 	published := slices.DeleteFunc(m.conflicts(p, c, whole), (*Entry).unlisted)
-	if _, end := whole.Span(); end > now && (len(published) > 0 || len(closedTo(p, party, c, whole, geo.Always, nowhere)) > 0) {
+	if _, end := whole.Span(); end > now && (len(published) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
 		granted = withoutPast(whole, now)
 	}
-	v.Conflicts, v.ClosedRegions = m.lessExits(p, party, c, granted, m.conflicts(p, c, granted)), closedTo(p, party, c, whole, now, nowhere)
-	if len(v.ClosedRegions) > 0 && !slices.ContainsFunc(v.Conflicts, func(e *Entry) bool { return !e.unlisted() }) {
-		left := slices.DeleteFunc(m.conflicts(p, c, granted), (*Entry).unlisted)
-		if len(closedTo(p, party, c, whole, now, inRooms(p, c.ID, left))) == 0 {
-			v.ClosedRegions = nil
-		}
-	}
+	v.Conflicts, v.ClosedRegions = m.conflicts(p, c, granted), closedTo(p, party, c, whole, now)
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
 	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
 	return v, granted
@@ -147,11 +141,8 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
 	want, granted := m.expect(p, party, c)
-	dry, old := p.Check(party, c), p.Get(c.ID)
-	letThrough := old != nil && (old.catches.wereLetThrough() || len(closedTo(p, party, c, c.Plan.Shift(want.Delay), p.Now(), nowhere)) > 0)
-	checkOutranking := m.checkOutranking(t, p, party, c, want)
+	dry := p.Check(party, c)
 	got := p.send(party, c)
-	checkOutranking(got)
 	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
 		return
 	}
@@ -162,7 +153,6 @@ func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) 
 	require.Equal(t, []any{want.Delay, want.WindowFull, ids(want.Conflicts...)}, []any{dry.Delay, dry.WindowFull, ids(dry.Conflicts...)})
 	if got.Outcome.OK() {
 		require.Equal(t, granted.Volumes(), got.Entry.Plan.Volumes())
-		require.Equal(t, letThrough, got.Entry.catches.wereLetThrough())
 	}
 }
 
@@ -197,17 +187,12 @@ func TestAgainstBruteForce(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		p, m := newPool(t), model{}
-		if rapid.Bool().Draw(t, "tight") {
-			p = newPool(t, tightQuotas)
-		}
 		p.Observe(m)
 		g := newTraffic(p, rapid.Uint64().Draw(t, "seed"))
 		for range rapid.IntRange(100, 250).Draw(t, "commands") {
 			party, c := g.next()
 			if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
 				m.checkCommit(t, p, party, commit)
-			} else if ok && commit.Authority == Crewed {
-				m.checkEnvelope(t, p, party, commit)
 			} else if _, ok := c.(*Activate); ok {
 				if v := p.send(party, c); v.Outcome == Done || v.Outcome == Refused {
 					m.checkActivation(t, p, v)

@@ -92,9 +92,7 @@ func (k *keeper) extentHeldFrom(after int64, shared geo.Extent, i int, other *ge
 		for piece.FloorM < rest.CeilingM {
 			for n := range k.old.Len() {
 				o := k.old.Extent(n)
-				spansEnd := o.Start < piece.End && piece.End <= o.End
-				spansFloor := o.FloorM <= piece.FloorM && piece.FloorM < o.CeilingM
-				if spansEnd && spansFloor && k.old.Box(n).Meets(box) {
+				if o.Start < piece.End && piece.End <= o.End && o.FloorM <= piece.FloorM && piece.FloorM < o.CeilingM && k.old.Box(n).Meets(box) {
 					piece.Start, piece.CeilingM = max(piece.Start, o.Start), min(piece.CeilingM, o.CeilingM)
 				}
 			}
@@ -114,12 +112,8 @@ func (k *keeper) holds(piece geo.Extent, i int, other *geo.Plan, j int, budget *
 	old, next, box := k.old, k.next.Plan, k.next.Plan.Box(i)
 	spans := func(n int) bool {
 		o := old.Extent(n)
-		if !m.Spend(2 * pairWork) {
-			return false
-		}
-		spansTimes := o.Start <= piece.Start && o.End >= piece.End
-		spansHeights := o.FloorM <= piece.FloorM && o.CeilingM >= piece.CeilingM
-		return spansTimes && spansHeights && old.Box(n).Meets(box)
+		return m.Spend(2*pairWork) && o.Start <= piece.Start && o.End >= piece.End &&
+			o.FloorM <= piece.FloorM && o.CeilingM >= piece.CeilingM && old.Box(n).Meets(box)
 	}
 	alike := k.alike[box]
 	*budget -= len(alike) / 16

@@ -12,8 +12,7 @@ func (c *Overrule) prepare(s *state, party string) step {
 	return func(s *state) *Verdict {
 		r := s.row(c.ID)
 		e := r.entry
-		ownIntent := e != nil && e.Owner == party && e.Source == FromStandard
-		if !ownIntent || !e.InAir(s.mayBe(s.present())) && e.State < Nonconforming {
+		if e == nil || e.Owner != party || e.Source != FromStandard || !e.InAir(s.mayBe(s.present())) && e.State < Nonconforming {
 			return closing(s)
 		}
 		held, err := geo.NewPlan(s.stillHeld(e))

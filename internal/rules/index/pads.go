@@ -44,8 +44,7 @@ func findPad(p *geo.Plan, wanted func(i int, takeOff bool) bool) int {
 	for i := range p.Len() {
 		start, end := p.Times(i)
 		takeOff := start == begins && geo.SameOutline(p, i, p, first)
-		isPad := takeOff || end == ends && geo.SameOutline(p, i, p, last)
-		if isPad && isSmall(p, i) && wanted(i, takeOff) {
+		if (takeOff || end == ends && geo.SameOutline(p, i, p, last)) && isSmall(p, i) && wanted(i, takeOff) {
 			return i + 1
 		}
 	}

@@ -100,9 +100,9 @@ func TestAKeptOverlapMayLieAcrossVolumes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPool(t)
-			f := p.fly("b", flight("f", plan(c.old...).Shift(hour).Volumes()...)) // It is not there yet, so no change is an exit.
-			r := p.file("a", restriction("r", pad(0, 2*hour)))
-			p.must(c.want, "b", flight("f", pad(hour+50*second, hour+70*second)).over(f).key(r))
+			f := p.fly("b", flight("f", c.old...))
+			r := p.file("a", restriction("r", pad(0, hour)))
+			p.must(c.want, "b", flight("f", pad(50*second, 70*second)).over(f).key(r))
 		})
 	}
 }

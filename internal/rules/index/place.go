@@ -93,8 +93,6 @@ type Place struct {
 	Dated  int64
 	Course Course
 	seq    uint64
-	// blur is that report's. The place stands for none that is rougher.
-	blur Blur
 	// Through is the last report time that it stands for. Dated <= Through.
 	Through int64
 	// Space is some of the plan's volumes, or a cylinder. digest is its weight's.
@@ -114,7 +112,6 @@ type Place struct {
 
 func (p *Place) fields(k *codec) {
 	p.Fix.fields(k)
-	p.blur.fields(k)
 	number(k, &p.Dated)
 	enum(k, &p.Course, offPlan)
 	number(k, &p.seq)

@@ -87,8 +87,6 @@ type placeTest struct {
 	self   ID
 	// flying is the plan in force, if the flight's drone may be in the air.
 	flying *geo.Plan
-	// leaving is empty unless the plan is an exit.
-	leaving leaver
 	// now is pool time. The command is answered by mayBeBy even if only one clock is right, and
 	// by is the same unless that is far past the present. by <= mayBeBy.
 	now, by, mayBeBy int64
@@ -105,9 +103,7 @@ func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest 
 	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by, mayBeBy: mayBeBy, run: s.shownSteady.Load()}
 }
 
-func (t *placeTest) booked(p placed) bool { return p.since <= t.now && t.by < p.due && !t.leaves(p) }
-
-func (t *placeTest) leaves(p placed) bool { return slices.Contains(t.leaving.from, p.flight) }
+func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
 
 // placePair is volume i of a plan, and volume j of a place whose box and heights it meets.
 type placePair struct {
@@ -128,7 +124,7 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 		t.places.index.Search(p, i, 0, spaceSpan, func(found placed, j int) bool {
 			if level(mine, found.Space.Extent(j)) && p.Box(i).Meets(found.Space.Box(j)) {
 				near++
-				if found.flight != t.self && found.begins <= t.run && !t.booked(found) {
+				if found.flight != t.self && found.begins <= t.run && !t.booked(found.Place) {
 					pairs = append(pairs, placePair{found, i, j})
 				}
 			}
@@ -167,22 +163,14 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 	if t.flying != nil {
 		k = newKeeper(t.flying, sh, false)
 	}
-	// spares reports whether volume i of the plan misses volume j of some space, or keeps an overlap with it.
-	spares := func(i int, space *geo.Plan, j int) bool {
-		shared, theirs := p.Extent(i), space.Extent(j)
-		if !level(shared, theirs) || !m.OutlinesOverlap(p, i, space, j) {
-			return true
-		}
+	kept := func(pair placePair) bool {
+		shared, theirs := p.Extent(pair.i), pair.Space.Extent(pair.j)
 		shared.Start, shared.End = max(shared.Start, t.now), min(shared.End, t.by+placeGuard)
 		shared.FloorM, shared.CeilingM = max(shared.FloorM, theirs.FloorM), min(shared.CeilingM, theirs.CeilingM)
-		return k != nil && k.extentHeldFrom(t.now, shared, i, space, j, &budget, m) == t.now
+		return k != nil && k.extentHeldFrom(t.now, shared, pair.i, pair.Space, pair.j, &budget, m) == t.now
 	}
 	for _, pair := range pairs {
-		passes := !m.Over() && spares(pair.i, pair.Space, pair.j)
-		if !passes && t.leaves(pair.placed) && m.Spend(volumeWork) {
-			core := pair.core()
-			passes = core != nil && spares(pair.i, core, 0) && t.leaving.mayCross(p, pair.i, pair.Place, core.Volume(0).Center, m)
-		}
+		passes := !m.Over() && (!m.OutlinesOverlap(p, pair.i, pair.Space, pair.j) || kept(pair))
 		if passes && !m.Over() {
 			continue
 		}

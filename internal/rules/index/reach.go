@@ -16,8 +16,6 @@ const (
 	nearReachM = 2000
 	// topSpeed is how fast that grows, in metres a second.
 	topSpeed = 30
-	// farthestStrayM is how far from its plan a drone is followed.
-	farthestStrayM = 100_000
 	// DrawnWidthM is the widest that the one volume round a drone's own position may be.
 	DrawnWidthM = 2.1 * ContingentRadiusM
 )
@@ -25,26 +23,6 @@ const (
 // ReachM is how far from a drone's last known place a hazard may reach that starts a while later.
 func ReachM(while int64) float64 {
 	return float64(min(nearReachM+topSpeed*(max(0, while)/second), HazardReachM))
-}
-
-// strayReachM is how far from its plan a drone can be at a run time. A false report must not close sky anywhere, but
-// a drone that flies away must be followed. So the reach grows as fast as a drone flies while the flight is off nominal.
-// e is a flying flight or a trail.
-func (e *Entry) strayReachM(run int64) float64 {
-	if e.State == Activated {
-		return HazardReachM
-	}
-	return float64(min(HazardReachM+fastestMS*(max(run-e.offSince, 0)/second), farthestStrayM))
-}
-
-// mayHaveStrayedTo reports whether a fix is within that reach.
-func (e *Entry) mayHaveStrayedTo(at Fix, run int64) bool {
-	return withinReach(at.box().Grown(e.strayReachM(run)-HazardReachM+NonconformingRadiusM), e.Plan)
-}
-
-// Follows reports whether a flight has been off nominal for long enough that its drone can be at a position.
-func (x *Index) Follows(e *Entry, at geo.LngLat) bool {
-	return e.State != Activated && !e.before4 && e.mayHaveStrayedTo(fixAt(at, 0, 1), x.RunTime())
 }
 
 // whereabouts returns a box that held the drone, and when. Without a report, it

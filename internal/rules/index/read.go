@@ -32,10 +32,8 @@ func (x *Index) Cursor() uint64 {
 // Charter returns the charter in force: the same pointer while it is unchanged.
 func (x *Index) Charter() *charter.Charter { return x.state.Load().rules.Load().charter }
 
-// Regions returns the charter's regions, for the legs of an owner's plans.
-func (x *Index) Regions(owner string) *geo.Regions {
-	return x.state.Load().rules.Load().regionsFor(owner)
-}
+// Regions returns the charter's regions, for a plan's legs.
+func (x *Index) Regions() *geo.Regions { return x.state.Load().rules.Load().regions }
 
 // Terms returns the closures of a provider's region, which must not be modified.
 func (x *Index) Terms(provider string) []Closure { return x.state.Load().rules.Load().terms[provider] }
@@ -64,9 +62,6 @@ func (x *Index) Hazards(flight ID) []*Entry {
 	}
 	return hazards
 }
-
-// OpenHazards counts the hazards of all providers.
-func (x *Index) OpenHazards() int64 { return x.state.Load().openHazards.Load() }
 
 // fromAccount reads the account of a provider, which is empty if it was never a member.
 func fromAccount[T any](x *Index, provider string, read func(*account) T) T {

@@ -11,6 +11,10 @@ import (
 
 // redate is for the moment at which the latest possible time goes back to now.
 func (s *state) redate(now int64) {
+	if s.before4.Load() {
+		s.redateFormat3(now)
+		return
+	}
 	s.rearmIntents() // It would take back what coverIntent publishes, so it comes first.
 	latest := now + ClockLead + ReportLead
 	for _, id := range s.idsOf(func(e *Entry) bool { return e.isDatedAfter(now) || e.isFlight() && e.Places.misdated(latest) }) {

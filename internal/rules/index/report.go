@@ -19,8 +19,6 @@ const (
 	nearPlanM, nearErrorM = 40, 15
 	// A drone that has gone this share of a hazard's radius, or so far up or down, is logged again. So a hazard that is drawn later still holds it.
 	driftShare, driftHeightM = 0.6, 40
-	// strayDriftM is the same for a drone that is far off its plan. It is less, so that others can leave its hazard.
-	strayDriftM = 100
 )
 
 // Report is what a drone has said, exactly.
@@ -29,8 +27,8 @@ type Report struct {
 	AltitudeM float64
 	Time      int64
 	OnGround  bool
-	// ErrorM is how far Point may be wrong, and HeightErrorM how far AltitudeM may be. Each is zero if it is not known.
-	ErrorM, HeightErrorM float64
+	// ErrorM is how far the position may be wrong, or zero if that is not known.
+	ErrorM float64
 	// GivesBack says that the drone's reports may have cuts, and Cuts are this one's.
 	GivesBack bool
 	Cuts      []Cut
@@ -40,7 +38,7 @@ type Report struct {
 // the report may be answered with no write. e must be a flying flight. Unless it was read after the report came, call RestOn.
 func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	s := x.state.Load()
-	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Blur: r.blur(), Dated: r.Time, Through: r.Time}
+	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}
 	// The plan may have been changed since the report was made, for one that begins at the change, which the present trails.
 	begins, _ := e.Plan.Span()
 	when, own := max(r.Time, min(begins, e.changedAt+ClockLead)), 0
@@ -73,12 +71,12 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 // judgeStray chooses the place of a report from outside the plan.
 func (c *Sight) judgeStray(e *Entry, r Report, when int64) {
 	c.Course, c.Through = offPlan, r.Time+offPlanStand
-	if pad := e.PadAt(r.Point, r.AltitudeM); pad != 0 && !r.spillsAcross(e.Plan, pad-1) {
+	if pad := e.PadAt(r.Point, r.AltitudeM); pad != 0 {
 		c.Volumes, c.OnPad = []int{pad - 1}, true
 		return
 	}
 	c.Fix = fixAt(r.Point, r.AltitudeM, 1)
-	if c.Blur.AcrossM == 0 && comesNear(e.Plan, r, when) {
+	if r.ErrorM <= nearErrorM && comesNear(e.Plan, r, when) {
 		c.Course, c.Through = nearPlan, r.Time+nearPlanStand
 	}
 }
@@ -98,25 +96,16 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	if r.GivesBack {
 		stand = givingStand
 	}
-	if c.Blur != (Blur{}) && r.spillFrom(plan, r.volumeIn(plan, when)-1) != noSpill { // The drone may be in what it would give back.
-		stand = offPlanStand
-	} else if e.mayBeCut(left, r.Time) {
+	if e.mayBeCut(left, r.Time) {
 		if shorter := Shortened(plan, r.Cuts); shorter != nil && VolumeAt(shorter, r.Point, r.AltitudeM, when) != 0 {
 			plan, c.Cuts, c.CustodySince = shorter, r.Cuts, e.CustodySince
 		}
 	}
-	own := r.volumeIn(plan, when) - 1
-	c.Spill = r.spillFrom(plan, own)
+	own := VolumeAt(plan, r.Point, r.AltitudeM, when) - 1
 	due := min(plan.Extent(own).End, r.Time+stand+renewalLead)
 	c.Course, c.Through, c.Volumes = inPlan, max(r.Time, due-renewalLead), []int{own}
 	c.OnPad = e.mayBePad(own) && findPad(e.Plan, func(i int, _ bool) bool { return i == own }) != 0
 	_, c.Until = Unbroken(plan, when)
-	if c.Spill == spillsAcross {
-		c.Fix, c.OnPad = fixAt(r.Point, r.AltitudeM, 1), false
-	}
-	if c.Spill != noSpill {
-		return
-	}
 	around := c.box().Grown(driftShare * NonconformingRadiusM)
 	for i := range plan.Len() {
 		start, end := plan.Times(i)
@@ -133,7 +122,9 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 // a report that is news, only the newest does, and only if the report would leave state and hazard as they are.
 func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 	s, newest := x.state.Load(), e.Places.Newest()
-	stands := func(p *Place) bool { return p.standsFor(e.Plan, r, x.RunTime()) }
+	stands := func(p *Place) bool {
+		return c.Dated <= p.Through && p.lapses >= x.RunTime()+leastLife && p.holds(e.Plan, r)
+	}
 	if !e.isNews(c.Dated, c.Course) {
 		if at := slices.IndexFunc(left, stands); at >= 0 {
 			return left[at].seq
@@ -143,7 +134,7 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 	switch {
 	case !slices.Contains(left, newest), newest.Course != c.Course, newest.onPad != c.OnPad:
 		return 0
-	case !stands(newest):
+	case !stands(newest), newest.hasDrifted(r):
 		return 0
 	case c.Course.Astray() && e.State == Activated:
 		return 0
@@ -153,55 +144,20 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 	return newest.seq
 }
 
-// standsFor reports whether the place keeps a report's sky for long enough from a run time on.
-func (p *Place) standsFor(plan *geo.Plan, r Report, run int64) bool {
-	switch blur := r.blur(); {
-	case r.Time > p.Through, p.lapses < run+leastLife:
-		return false
-	case blur.AcrossM > p.blur.AcrossM, blur.HeightM > p.blur.HeightM: // Its core and its hazard would be too small.
-		return false
-	}
-	return p.holds(plan, r) && !p.hasDrifted(r)
-}
-
-// holds reports whether all that a report allows is in the place, and in what the plan holds of it.
-// An unbooked place needs no plan.
+// holds reports whether a position is in the place, and in what the plan holds of it.
 func (p *Place) holds(plan *geo.Plan, r Report) bool {
-	if p.within != 0 && !r.liesIn(plan, p.within-1) {
+	if p.within != 0 && !spaceHolds(plan, p.within-1, r.Point, r.AltitudeM) {
 		return false
 	}
-	return lastToEnd(p.Space, func(i int) bool { return r.liesIn(p.Space, i) }) != 0
+	return p.Space.Contains(r.Point, r.AltitudeM, 0)
 }
 
 func (p *Place) hasDrifted(r Report) bool {
-	return math.Abs(r.AltitudeM-float64(p.AltitudeM)) > driftHeightM || geo.DistanceM(p.Point(), r.Point) > p.driftM()
-}
-
-func (p *Place) driftM() float64 {
-	switch {
-	case p.Course == nearPlan:
-		return driftShare * nearRadiusM
-	case p.Course == offPlan && isCylinder(p.Space.Volume(0)):
-		return strayDriftM
+	radiusM := float64(NonconformingRadiusM)
+	if p.Course == nearPlan {
+		radiusM = nearRadiusM
 	}
-	return driftShare * NonconformingRadiusM
-}
-
-// core returns the part of a place that no exit may take, or nil if that is all of it. It holds every report for
-// which the place stands. A declared place stands for none, so its drone is taken to be a stray in the middle of it.
-func (p *Place) core() *geo.Plan {
-	v := geo.Volume{RadiusM: strayDriftM, FloorM: geo.MinAltitudeM, CeilingM: geo.MaxAltitudeM, End: spaceSpan}
-	switch {
-	case p.Course != noCourse:
-		v.Center, v.RadiusM = p.Point(), p.driftM()+1
-		v.FloorM, v.CeilingM = max(v.FloorM, float64(p.AltitudeM-driftHeightM)), min(v.CeilingM, float64(p.AltitudeM+driftHeightM+1))
-	case p.Dated == 0:
-		v.Center = p.Space.Box(0).Middle()
-	default:
-		return nil
-	}
-	core, _ := geo.NewPlan([]geo.Volume{p.blur.grow(v)}) // A valid position makes a valid cylinder.
-	return core
+	return math.Abs(r.AltitudeM-float64(p.AltitudeM)) > driftHeightM || geo.DistanceM(p.Point(), r.Point) > driftShare*radiusM
 }
 
 // VolumeAt returns one more than the number of the volume that holds a valid position

@@ -28,11 +28,10 @@ type rivalry struct {
 // any answer of blocks may have changed.
 func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	next := rivalry{priority: priority, plain: plain, former: s.former.Load()}
-	inForce := old != nil && old.Kind == Reservation && !old.State.Closed()
-	if inForce && (!next.former || old.State.Flying()) {
+	if old != nil && old.Kind == Reservation && !old.State.Closed() && (!next.former || old.State.Flying()) {
 		next.booked = old.Plan
 	}
-	if inForce && old.State.Flying() && !old.Unactivated {
+	if old != nil && old.Kind == Reservation && old.State.Flying() && !old.Unactivated {
 		next.flying, next.flyingPriority, next.flyingUndeclared = old.Plan, old.Priority, old.Undeclared
 	}
 	if s.legacy.Load() {
@@ -40,7 +39,8 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	} else {
 		next.underWay = old.underWay(s.shownPresent.Load())
 	}
-	if r.sameAs(next) {
+	if r.priority == priority && r.plain == plain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
+		r.flyingUndeclared == next.flyingUndeclared && r.underWay == next.underWay && r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {
 		return false
 	}
 	*r = next
@@ -62,13 +62,7 @@ func (r *rivalry) blocks(e *Entry) bool {
 // mayKeep reports whether a survey must find out if a plan overlaps e, which blocks it, only
 // where it did before. keepsRank, or keepsHold, then says whether that is enough.
 func (r *rivalry) mayKeep(e *Entry) bool {
-	switch {
-	case r.booked != nil && e.isHold():
-		return true
-	case r.flying == nil || r.legacy != nil:
-		return false
-	}
-	return e.Kind != Reservation || e.Priority != r.priority || e.Shared
+	return r.booked != nil && e.isHold() || r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority || e.Shared)
 }
 
 // keepsRank reports whether a flying plan that keeps an overlap with e stays clear of e's priority.
@@ -94,8 +88,7 @@ func (f *filing) conflicts(s *state, hits []hit, after int64) (conflicts []*Entr
 	r, spent := &f.survey.rivalry, 0
 	for _, h := range hits {
 		e := h.slot.entry.Load()
-		noLarger := h.keeping.keptAfter(after) && spent <= keepBudget
-		kept := noLarger && (r.keepsRank(e, f.standard.Undeclared) || e.isHold() && f.keepsHold(s, e))
+		kept := h.keeping.keptAfter(after) && spent <= keepBudget && (r.keepsRank(e, f.standard.Undeclared) || e.isHold() && f.keepsHold(s, e))
 		if kept || r.former {
 			spent += h.keeping.cost
 		}
@@ -120,8 +113,7 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	var st Standing
 	for _, e := range overlapped {
 		unknown := e.Unranked() && e.Priority < priority && !s.legacy.Load()
-		mayOutrank := e.Kind != Reservation || e.Priority > priority || unknown
-		if mayOutrank || e.Shared && e.Priority == priority {
+		if e.Kind != Reservation || e.Priority > priority || unknown || e.Shared && e.Priority == priority {
 			st.Flags = append(st.Flags, e)
 		} else if e.Priority < priority {
 			st.Outranks = append(st.Outranks, e)

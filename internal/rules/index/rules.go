@@ -12,21 +12,19 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// rules are the charter, the regions' terms and the pads. They are immutable, so work
+// rules are the charter and the regions' terms. They are immutable, so work
 // done ahead holds for as long as the pointer is the same.
 type rules struct {
 	charter *charter.Charter
 	first   *charter.Charter     // the pool's, which no snapshot holds
 	terms   map[string][]Closure // of those that have any; a removed provider's bind nobody until it returns
-	pads    *padRegister         // nil until setRules, unless they are new
 
 	digest    [32]byte // of the charter
 	members   map[string]*charter.Provider
 	regions   *geo.Regions
 	regionIDs []string // by ordinal
-	emergency int      // the lowest priority that no terms refuse
-	// legacy and before4 are the state's.
-	legacy, before4 *atomic.Bool
+	// legacy is the state's.
+	legacy *atomic.Bool
 }
 
 func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
@@ -37,12 +35,10 @@ func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
 	for i := range c.Providers {
 		r.members[c.Providers[i].ID] = &c.Providers[i]
 	}
-	r.emergency = c.Emergency()
 	outlines := c.Outlines()
 	for _, region := range outlines {
 		r.regionIDs = append(r.regionIDs, region.ID)
 	}
-	r.regionIDs = slices.Compact(r.regionIDs)
 	var err error
 	r.regions, err = geo.NewRegions(outlines)
 	return r.withTerms(terms), err
@@ -71,30 +67,18 @@ func (s *state) setRules(r *rules) {
 		}
 	}
 	own := *r
-	own.legacy, own.before4 = &s.legacy, &s.before4
+	own.legacy = &s.legacy
 	if was := s.rules.Load(); was != nil {
 		own.first = was.first
 	}
-	own.inheritPads(s.rules.Load())
 	s.rules.Store(&own)
-}
-
-// regionsFor returns the regions as an owner's flights meet them. Before format 4, its own had no precedence.
-func (r *rules) regionsFor(owner string) *geo.Regions {
-	if r.before4.Load() {
-		return r.regions
-	}
-	return r.regions.For(owner)
 }
 
 // barring returns, sorted, the regions whose terms keep out party's plan.
 func (r *rules) barring(party string, priority int, p *geo.Plan) []string {
-	if len(r.terms) == 0 {
-		return nil
-	}
 	var barring []string
-	for _, ordinal := range r.regions.Near(make([]int, 0, 8), p.BoxAround(0, p.Len())) {
-		if id := r.regionIDs[ordinal]; len(r.terms[id]) > 0 && id != party && r.bars(ordinal, party, priority, p, geo.Always, nil) {
+	for ordinal, id := range r.regionIDs {
+		if len(r.terms[id]) > 0 && id != party && r.bars(ordinal, priority, p, geo.Always, nil) {
 			barring = append(barring, id)
 		}
 	}
@@ -102,13 +86,10 @@ func (r *rules) barring(party string, priority int, p *geo.Plan) []string {
 	return barring
 }
 
-// bars reports whether one region's terms keep out the part of party's plan after a time, less any volumes that
+// bars reports whether one region's terms keep out the part of a plan after a time, less any volumes that
 // are excused. Its work is in proportion to the plan's size: a plan that is too intricate beside
 // the border is kept out wherever its boxes meet the region's.
-func (r *rules) bars(ordinal int, party string, priority int, p *geo.Plan, after int64, excused func(i int) bool) bool {
-	if priority >= r.emergency && !r.before4.Load() {
-		return false
-	}
+func (r *rules) bars(ordinal, priority int, p *geo.Plan, after int64, excused func(i int) bool) bool {
 	closures := r.terms[r.regionIDs[ordinal]]
 	var m *geo.Meter
 	for i := range p.Len() {
@@ -121,20 +102,11 @@ func (r *rules) bars(ordinal int, party string, priority int, p *geo.Plan, after
 		} else if closed && m == nil {
 			m = geo.NewMeter(2*freeWork(p) + 2*p.RareWork())
 		}
-		if closed && r.governs(ordinal, party, p, i, m) && (excused == nil || !excused(i)) {
+		if closed && r.regions.MayTouch(ordinal, p, i, m) && (excused == nil || !excused(i)) {
 			return true
 		}
 	}
 	return false
-}
-
-// governs reports whether a region's terms apply to volume i of party's plan. Two providers may serve one
-// city, and neither may close it to the other. So terms stop where a region that comes first holds the volume.
-func (r *rules) governs(ordinal int, party string, p *geo.Plan, i int, m *geo.Meter) bool {
-	if !r.regions.MayTouch(ordinal, p, i, m) {
-		return false
-	}
-	return r.before4.Load() || !r.regions.For(party).HeldBefore(ordinal, p, i, m)
 }
 
 func (c *Terms) prepare(_ *state, party string) step {

@@ -45,14 +45,12 @@ func (c *Reseal) prepare(_ *state, party string) step {
 			r := s.row(f.ID)
 			if s.ownsClosed(party, f.ID) {
 				s.setEndHash(f.ID, [32]byte{}, 0)
-				s.revokeTrail(f.ID)
 			}
 			if r.entry == nil {
 				continue
 			}
 			e := *r.entry
-			ownLiveFlight := e.Owner == party && e.isFlight() && !e.State.Closed()
-			if !ownLiveFlight || e.PlannedOn != f.PlannedOn || e.Seal != f.Was {
+			if e.Owner != party || !e.isFlight() || e.State.Closed() || e.PlannedOn != f.PlannedOn || e.Seal != f.Was {
 				continue
 			}
 			e.Seal, e.EndHash = f.Seal, f.EndHash

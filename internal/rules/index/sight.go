@@ -24,14 +24,10 @@ const (
 type Sight struct {
 	ID ID
 	// Token names the plan that the rest refers to. Under another, the verdict is Behind.
-	// It is zero if the flight has been cancelled: see trail.go.
 	Token Token
 	// Proof is needed from a provider that is neither the flight's owner nor its custodian.
 	Proof PassProof
 	Fix
-	Blur Blur
-	// Spill is encoded only with a Blur.
-	Spill          Spill
 	Dated, Through int64
 	Course         Course
 	// Volumes are the numbers of those that make the place. In the plan, the first holds the position.
@@ -42,7 +38,6 @@ type Sight struct {
 	// Until is when the plan next pauses or ends, for a report from inside it.
 	Until int64
 	// Stands is the Seq of a place that stands for the report already, or zero. If that is still there, none is added.
-	// With no Token, it is that of the place which is the pad.
 	Stands uint64
 	// Cuts, if there are any, give back some of the plan. The sender has checked that they undo no handoff up to CustodySince.
 	Cuts         []Cut
@@ -79,9 +74,6 @@ func (c *Sight) fields(k *codec) {
 	k.array(c.Token[:])
 	c.Proof.fields(k)
 	c.Fix.fields(k)
-	if c.Blur.fields(k) {
-		enum(k, &c.Spill, spillsAcross)
-	}
 	number(k, &c.Dated)
 	number(k, &c.Through)
 	enum(k, &c.Course, offPlan)
@@ -103,14 +95,12 @@ func (c *Sight) fields(k *codec) {
 
 func (c *Sight) prepare(s *state, party string) step {
 	switch {
-	case !c.valid(), !c.Blur.valid():
+	case !c.valid():
 		return answer(because(Invalid, "point: is not a position"))
 	case c.Dated < 0 || c.Dated > lastTime:
 		return answer(because(Invalid, "time: is not a time"))
 	case c.Through < c.Dated || c.Through > c.Dated+longestStand:
 		return answer(because(Invalid, "a place cannot stand for so long"))
-	case c.Token == Token{}:
-		return c.trail(party)
 	}
 	ahead, proved := s.get(c.ID), c.Proof.Key(c.ID, party)
 	space, shortened := byPlan(ahead, c.space), byPlan(ahead, func(p *geo.Plan) *shape { return shorten(p, c.Cuts) })
@@ -119,7 +109,10 @@ func (c *Sight) prepare(s *state, party string) step {
 			return v
 		}
 		e := *r.entry
-		c.free(s, &e)
+		if c.Dated <= s.latestDate() {
+			e.Places = e.Places.redated(min(c.Dated, s.present())-1, s.latestDate())
+		}
+		e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
 		switch {
 		case c.Course == noCourse:
 			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e, c.Dated)}
@@ -135,34 +128,13 @@ func (c *Sight) prepare(s *state, party string) step {
 		}
 		added, isNews := c.place(s, &e, space(r.entry)), e.isNews(c.Dated, c.Course)
 		if e.Places = e.Places.with(added); e.Places == nil {
-			return noRoomForPlace()
+			return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
 		}
 		if !isNews {
 			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, sh, byIndex)}
 		}
 		return &Verdict{Outcome: Done, Entry: s.followReport(r, &e, sh, c.Until)}
 	})
-}
-
-// free takes from e the places that the report frees.
-func (c *Sight) free(s *state, e *Entry) {
-	if c.Dated <= s.latestDate() {
-		e.Places = e.Places.redated(min(c.Dated, s.present())-1, s.latestDate())
-	}
-	e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
-}
-
-// isAhead reports whether the date cannot be true. Most clocks may be slow, so the sender's own may vouch for it.
-func (c *Sight) isAhead(s *state, party string) bool {
-	return c.Dated > max(s.latestDate(), s.latestFor(party)+ClockLead+ReportLead)
-}
-
-func datedAhead() *Verdict { return because(Invalid, "time: is ahead of the pool's") }
-
-func tooFarFromPlan() *Verdict { return because(Invalid, "point: is too far from the flight's plan") }
-
-func noRoomForPlace() *Verdict {
-	return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
 }
 
 // latestDate is the latest that a true report can have, by the pool's clocks.
@@ -176,25 +148,25 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 	switch {
 	case v != nil:
 		return v
-	case c.isAhead(s, party):
-		return datedAhead()
+	case c.Dated > max(s.latestDate(), s.latestFor(party)+ClockLead+ReportLead): // Most clocks may be slow, so the sender's own may vouch for it.
+		return because(Invalid, "time: is ahead of the pool's")
 	case c.Token != e.Token:
 		return because(Behind, "the report was judged by another plan: judge it again")
 	case c.premise.made && c.premise != premiseOf(e):
 		return because(Behind, "the report was judged by a stale copy of its flight: judge it again")
-	case c.Course != noCourse && !e.mayReportFrom(c.Fix, s.runTime()):
-		return tooFarFromPlan()
+	case c.Course != noCourse && !e.mayReportFrom(c.Fix):
+		return because(Invalid, "point: is too far from the flight's plan")
 	}
 	return nil
 }
 
 // mayReportFrom keeps a false report from closing sky far from its flight. A new plan may be far from the drone.
-func (e *Entry) mayReportFrom(at Fix, run int64) bool {
-	if e.mayHaveStrayedTo(at, run) {
+func (e *Entry) mayReportFrom(at Fix) bool {
+	if withinReach(at.box().Grown(NonconformingRadiusM), e.Plan) {
 		return true
 	}
 	last := e.Places.Believed()
-	return e.changedAt != 0 && last != nil && geo.DistanceM(last.Point(), at.Point()) <= HazardReachM
+	return last != nil && geo.DistanceM(last.Point(), at.Point()) <= HazardReachM
 }
 
 // isStoodFor reports whether the place that the sender found is still there, and no report that was logged since makes this one news.
@@ -220,17 +192,15 @@ func (c *Sight) space(p *geo.Plan) *Place {
 	switch copied := mayCopy(p, c.Volumes); {
 	case c.Course == noCourse, c.Course == inPlan && len(volumes) == 0:
 		return nil
-	case c.Course != inPlan && copied:
-		return placeOver(c.Blur.deepen(overPad(volumes[0], altitudeM)))
-	case c.Spill == noSpill && copied:
+	case c.Course == inPlan && copied:
 		return placeOver(volumes...)
-	case c.Spill == spillsInHeight && copied:
-		return placeOver(c.Blur.deepen(volumes[0]))
-	case c.Course == nearPlan, c.Spill == spillsAcross:
+	case c.Course != inPlan && copied:
+		return placeOver(overPad(volumes[0], altitudeM))
+	case c.Course == nearPlan:
 		floorM, ceilingM := max(altitudeM-nearHeightM, geo.MinAltitudeM), min(altitudeM+nearHeightM, geo.MaxAltitudeM)
-		return placeOver(c.Blur.grow(geo.Volume{Center: at, RadiusM: nearRadiusM, FloorM: floorM, CeilingM: ceilingM}))
+		return placeOver(geo.Volume{Center: at, RadiusM: nearRadiusM, FloorM: floorM, CeilingM: ceilingM})
 	}
-	return placeOver(c.Blur.grow(cylinder(at, altitudeM, NonconformingRadiusM)))
+	return placeOver(cylinder(at, altitudeM, NonconformingRadiusM))
 }
 
 // mayCopy reports whether some volumes are small and plain enough to be a place's space.
@@ -249,14 +219,14 @@ func mayCopy(p *geo.Plan, volumes []int) bool {
 func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	p, copied := *space, mayCopy(e.Plan, c.Volumes)
 	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
-	p.blur, p.seq, p.lapses = c.Blur, s.seq, s.runTime()+placeLife
+	p.seq, p.lapses = s.seq, s.runTime()+placeLife
 	if last := e.Places.Believed(); last != nil {
 		p.doubted = !last.Reaches(c.Point(), float64(c.AltitudeM), c.Dated)
 	}
 	if p.doubted || len(e.Places) >= roomyPlaces {
 		p.Through = p.Dated
 	}
-	if c.Course != inPlan || c.Spill != noSpill {
+	if c.Course != inPlan {
 		return &p
 	}
 	p.since, p.due = geo.Always, geo.Forever

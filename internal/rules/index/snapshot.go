@@ -20,7 +20,7 @@ import (
 )
 
 // A snapshot is a series of blocks, each after its length in four bytes: the
-// head (state.fields), the entries, the claims, the staged zones and then the dormant trails, each by ID, and an empty block.
+// head (state.fields), the entries, the claims and then the staged zones, each by ID, and an empty block.
 const (
 	blockBytes    = 256 << 10
 	maxHeadBytes  = 64 << 20
@@ -31,7 +31,7 @@ const (
 // ErrWrongHash reports a snapshot that is not of the state that it should be.
 var ErrWrongHash = errors.New("index: the snapshot does not have the expected hash: fetch it from another node")
 
-// fields covers all of the state but its entries, claims, sheaves and dormant trails.
+// fields covers all of the state but its entries, claims and sheaves.
 func (s *state) fields(k *codec) {
 	rules := s.edition()
 	k.format(&rules)
@@ -47,7 +47,6 @@ func (s *state) fields(k *codec) {
 	s.ticketFields(k)
 	s.setFields(k)
 	terms := s.accountFields(k)
-	pads := s.padFields(k)
 	switch {
 	case k.hashing:
 		k.array(s.rules.Load().digest[:])
@@ -65,7 +64,6 @@ func (s *state) fields(k *codec) {
 			k.fail(err)
 			return
 		}
-		r.pads = pads
 		s.setRules(r)
 	default:
 		document(k, &s.rules.Load().charter, charter.MaxBytes)
@@ -101,7 +99,6 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		}
 		if !k.before4 {
 			number(k, &a.restsUntil)
-			k.outrankings(&a.outrankings)
 		}
 		k.closures(&closures)
 		terms[*id] = closures
@@ -126,7 +123,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		head.tickets = append(head.tickets, new(*t))
 	}
 	entries, _ := s.frozen()
-	claims, sheaves, trails := s.claims.IsoCopy(), s.sheaves.IsoCopy(), s.dormant.IsoCopy()
+	claims, sheaves := s.claims.IsoCopy(), s.sheaves.IsoCopy()
 	var carried []func()
 	for _, o := range x.observers {
 		if carrier, ok := (*o).(Carrier); ok {
@@ -137,7 +134,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		for _, save := range carried {
 			save()
 		}
-		return writeSnapshot(w, head, entries, claims, sheaves, trails)
+		return writeSnapshot(w, head, entries, claims, sheaves)
 	}, func() {}
 }
 
@@ -229,32 +226,27 @@ func readBlock(r io.Reader, limit uint32) ([]byte, error) {
 
 // batch is a block of entries, decoded.
 type batch struct {
-	entries []*lodging
+	entries []*Entry
 	sum     lattice
 }
 
 func (b *batch) decode(block []byte) error {
 	k := reader(block)
-	k.lodges = true
-	for e := new(Entry); len(k.buf) > 0; {
-		*e, k.lodged = Entry{}, nil
+	for len(k.buf) > 0 {
+		e := new(Entry)
 		e.fields(k)
 		if k.err != nil {
 			return k.err
 		}
 		e.Owner, e.Custodian, e.weight = unique.Make(e.Owner).Value(), unique.Make(e.Custodian).Value(), weigh(e.Plan)
 		b.sum.replace(nil, e)
-		if k.lodged == nil {
-			k.lodged = new(lodging)
-		}
-		k.lodged.entry = *e
-		b.entries = append(b.entries, k.lodged)
+		b.entries = append(b.entries, e)
 	}
 	return nil
 }
 
 // readSnapshot returns a state that can be hashed, and the entries to load into it.
-func readSnapshot(r io.Reader) (*state, []*lodging, error) {
+func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 	block, err := readBlock(r, maxHeadBytes)
 	if err != nil {
 		return nil, nil, err
@@ -268,13 +260,13 @@ func readSnapshot(r io.Reader) (*state, []*lodging, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var entries []*lodging
+	var entries []*Entry
 	for _, b := range batches {
 		s.sum.settled().merge(&b.sum)
 		entries = append(entries, b.entries...)
 	}
 	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.
-		a, b := &entries[i-1].entry, &entries[i].entry
+		a, b := entries[i-1], entries[i]
 		if cmp.Or(cmp.Compare(max(a.Kind, Hazard), max(b.Kind, Hazard)), a.ID.Compare(b.ID)) >= 0 {
 			return nil, nil, errEncoding
 		}
@@ -298,15 +290,10 @@ func readBatches(r io.Reader) ([]*batch, error) {
 }
 
 // load derives everything from entries that the hash has vouched for.
-func (s *state) load(entries []*lodging) {
-	for _, l := range entries {
-		e := &l.entry
+func (s *state) load(entries []*Entry) {
+	for _, e := range entries {
 		if e.Kind == staged {
 			s.loadStaged(e)
-			continue
-		}
-		if e.Kind == dormant {
-			s.dormant.add(e)
 			continue
 		}
 		r, t := row{id: e.ID, entry: e}, s.entries
@@ -314,7 +301,7 @@ func (s *state) load(entries []*lodging) {
 			t = s.claims
 		}
 		if !e.State.Closed() {
-			r.slot = l.slot.begin(e)
+			r.slot = newSlot(e)
 			s.sky.insert(r.slot)
 		}
 		t.Load(r)

@@ -38,7 +38,6 @@ type state struct {
 	standIns   *btree.BTreeG[standIn]
 	changes    []Change // made by the present command
 	paid       *Bill    // the present command's, or nil
-	lodged     *lodging // the last that lodge made, until its slot is taken
 	// nextHistory is the Position.History of the change being written.
 	nextHistory uint64
 
@@ -64,7 +63,6 @@ type state struct {
 	cursor   uint64
 	history  uint64 // see Position
 	entries  *table // open entries and tombstones
-	dormant  dormantTrails
 	recent   recent
 	tickets  []*ticket           // oldest first
 	hazards  map[ID][]ID         // by flight, sorted
@@ -72,9 +70,10 @@ type state struct {
 	sets     map[string]sets     // by authority
 	// switching is set while a Switch writes, and is closed after that.
 	switching chan struct{}
-	// openHazards counts them for the metrics. Usage leaves out those that count against no quota.
-	openHazards atomic.Int64
 }
+
+// table is ordered by ID, and copies itself lazily for snapshots and wide reads.
+type table = btree.BTreeG[row]
 
 // row is an entry with its place in the sky, which a tombstone lacks. The zero row is no entry.
 type row struct {
@@ -89,7 +88,7 @@ type slot struct {
 	entry                atomic.Pointer[Entry]
 	plan                 *geo.Plan
 	handle, rankedHandle space.Handle // guarded by sky.changing
-	due                  int32        // its handle in expiry
+	due                  int32        // its place in expiry
 	// born and died are the numbers of its two moves: it is in the sky after move m if born <= m < died.
 	born      uint64
 	died      atomic.Uint64
@@ -98,10 +97,8 @@ type slot struct {
 	heldFor *geo.Plan
 }
 
-func newSlot(e *Entry) *slot { return new(slot).begin(e) }
-
-func (t *slot) begin(e *Entry) *slot {
-	t.plan = e.Plan
+func newSlot(e *Entry) *slot {
+	t := &slot{plan: e.Plan}
 	t.entry.Store(e)
 	t.died.Store(math.MaxUint64)
 	return t
@@ -119,15 +116,15 @@ func idLess(a, b ID) bool {
 
 func newState() *state {
 	options := btree.Options{NoLocks: true}
+	byID := func(a, b row) bool { return idLess(a.id, b.id) }
 	return &state{
-		entries: newTable(), claims: newTable(), dormant: newDormantTrails(),
+		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{},
 		alarms: newAlarms((*Entry).alarm), dues: newAlarms((*Entry).due), timers: newAlarms((*Entry).timer),
 		places: placeIndex{handles: map[*Place]space.Handle{}}, deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
-		sheaves: newTable(), sets: map[string]sets{},
+		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
 		standIns: btree.NewBTreeGOptions(standIn.less, options),
-		sky:      newSky(),
 	}
 }
 
@@ -206,7 +203,7 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	var arriving *slot
 	next, leaving := row{id: old.id, entry: e}, old.slot
 	if sh != nil {
-		arriving = s.slotFor(e)
+		arriving = newSlot(e)
 		next.id, next.slot = e.ID, arriving
 	} else if e != nil && !e.State.Closed() {
 		next.slot, leaving = old.slot, nil
@@ -258,9 +255,6 @@ func (s *state) count(e *Entry, sign int64) {
 	s.accounts[e.Owner].count(e, sign)
 	s.countAdmissions(e, sign)
 	s.countStandIn(e, sign)
-	if e.Kind == Hazard {
-		s.openHazards.Add(sign)
-	}
 	if e.Flight == (ID{}) {
 		return
 	}

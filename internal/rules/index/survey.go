@@ -118,8 +118,7 @@ func (v *survey) search(s *state, m *geo.Meter) *survey {
 
 // postpone moves a survey that is blocked at its least delay to the earliest that is clear, and reports whether it did.
 func (v *survey) postpone() bool {
-	mayLookLater := v.window > v.from && !v.full && !v.meter.Over()
-	return mayLookLater && v.blocked(v.hits) && v.advance()
+	return v.window > v.from && !v.full && !v.meter.Over() && v.blocked(v.hits) && v.advance()
 }
 
 // advance is postpone for a survey that is known to be blocked.

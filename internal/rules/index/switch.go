@@ -39,8 +39,6 @@ type Switch struct {
 	// since Basis. It leaves no such verdict itself, since editions have an order of their own.
 	Sender ID
 	Basis  uint64
-	// File is a digest of the edition's file. The verdict has it too, so that a repeat of the call can be told from another file.
-	File uint64
 	// Abandons only drops the sheaf.
 	Abandons bool
 }
@@ -67,7 +65,6 @@ func (c *Switch) fields(k *codec) {
 	number(k, &c.Follows)
 	k.array(c.Sender[:])
 	number(k, &c.Basis)
-	number(k, &c.File)
 	k.flag(&c.Abandons)
 }
 
@@ -241,7 +238,7 @@ func (e *edit) restriction(zone, old *Entry) *Entry {
 
 // apply makes the writes. New zones come first and lifts last, so that a stream too shows a zone's sky taken before it shows it given up.
 func (e *edit) apply() *Verdict {
-	s, v := e.s, &Verdict{Outcome: Done, File: e.File, Switched: make([]ZoneChange, 0, len(e.adds)+len(e.replacements)+len(e.lifts))}
+	s, v := e.s, &Verdict{Outcome: Done, Switched: make([]ZoneChange, 0, len(e.adds)+len(e.replacements)+len(e.lifts))}
 	defer s.holdReads()()
 	note := func(was, is *Entry, named *Entry) {
 		v.Switched = append(v.Switched, ZoneChange{named.ID, named.Notice.zone(), was != nil, is != nil})

@@ -187,11 +187,8 @@ func (s *state) lapseTickets() {
 // tellTickets takes in a change of old to e. A plan that has entered the sky comes as a.
 func (s *state) tellTickets(old, e *Entry, a arrival) {
 	for _, t := range s.tickets {
-		rewritten := old != nil && old.ID == t.id
-		altered := rewritten && (e == nil || e.State != old.State)
-		created := old == nil && e != nil && e.ID == t.id
 		switch {
-		case created, altered, rewritten && a.slot != nil:
+		case old != nil && old.ID == t.id && (e == nil || a.slot != nil || e.State != old.State), old == nil && e != nil && e.ID == t.id:
 			s.dropTicket(t)
 		case a.slot != nil && t.since.concerns(e) && !t.meet(s, a):
 			s.dropTicket(t) // Its command takes another, whose survey covers that plan.

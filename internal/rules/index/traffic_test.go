@@ -63,9 +63,6 @@ func (g *traffic) commit(party string, id ID, old *Entry) *Commit {
 	if party == "a" && c.Source == FromRaw && r.IntN(3) == 0 {
 		c.Kind, c.Authority, c.Window = Restriction, "fire", 0
 	}
-	if c.Source == FromRaw && id[2]%8 == 0 {
-		c.Kind, c.Authority, c.Window = Restriction, Crewed, 0
-	}
 	if old != nil && old.State.Flying() && old.Plan.Len() < 20 && r.IntN(2) == 0 { // It keeps most of its plan.
 		c.Plan = plan(append(old.Plan.Volumes(), g.volume())[r.IntN(2):]...)
 	}
@@ -85,20 +82,12 @@ func (g *traffic) next() (party string, c Command) {
 		party = pick(r, old.Owner, old.Owner, old.Custodian)
 	}
 	switch n := r.IntN(100); {
-	case n < 3:
-		return g.padCommand()
 	case n < 45:
 		c = g.commit(party, id, old)
 	case n < 51 && old != nil:
 		v := old.Plan.Volume(0)
-		report := Report{Point: append(v.Polygon, v.Center)[0], AltitudeM: v.FloorM, Time: g.Now() - r.Int64N(minute), OnGround: id[1]%8 == 0}
-		if report.Time%4 == 0 {
-			report.ErrorM, report.HeightErrorM = float64(report.Time%61), float64(report.Time%37)
-		}
-		c, _ = g.Judge(old, report)
-		if hazard := g.Trailing(id); hazard != nil {
-			c, _ = g.JudgeTrail(hazard, report)
-		}
+		sight, _ := g.Judge(old, Report{Point: append(v.Polygon, v.Center)[0], AltitudeM: v.FloorM, Time: g.Now() - r.Int64N(minute), OnGround: id[1]%8 == 0})
+		c = sight
 	case n < 62:
 		c = &Activate{ID: id, Nonce: [16]byte{1}}
 	case n < 68:
@@ -128,12 +117,6 @@ func (g *traffic) housekeeping() Command {
 	case 2:
 		return g.amendment(func(c *charter.Charter) {
 			c.Providers[0].Region, c.Providers[1].Region = c.Providers[1].Region, c.Providers[0].Region
-			// Another provider comes to serve a part of this sky too, or leaves it.
-			if p := &c.Providers[g.sent%len(parties)]; p.MorePolygons == nil {
-				p.MorePolygons = [][][2]float64{outlineOf(rectangle(stripM-200.5, 900.5, 400, 400, 0, 1))}
-			} else {
-				p.MorePolygons = nil
-			}
 		})
 	}
 	now := g.Now() + r.Int64N(4*second)

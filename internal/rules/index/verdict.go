@@ -54,9 +54,8 @@ type Verdict struct {
 	// Conflicts block the plan, and Missed are overlapped entries whose token
 	// the key lacked. They may share entries.
 	Conflicts, Missed []*Entry
-	// ClosedRegions are the providers whose terms or pads bar the plan, and ClosedPads some or all of those pads.
+	// ClosedRegions are the providers whose terms bar the plan.
 	ClosedRegions []string
-	ClosedPads    []*Pad
 	// WindowFull says that no delay in the window was clear. The lists then
 	// describe the plan as asked.
 	WindowFull bool
@@ -64,14 +63,10 @@ type Verdict struct {
 	Delay int64
 	// Alternative is the plan that they are about, as in Commit.Offered.
 	Alternative int
-	// Switched is what a Switch did, and File is the Switch's.
+	// Switched is what a Switch did.
 	Switched []ZoneChange
-	File     uint64
-	// Shifted has the verdict on each flight of a Shift, in its order.
-	Shifted []*Verdict
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
-	smallExit bool // see QuotaPriority
 
 	// Work is what the command has cost this node. It alone may differ between nodes: see Bill.Work.
 	Work time.Duration
@@ -119,8 +114,6 @@ func (v *Verdict) refusal() string {
 		return notSeenToLeave
 	case len(v.Conflicts) > 0:
 		return "the plan conflicts with airspace that others hold"
-	case len(v.ClosedPads) > 0:
-		return fmt.Sprintf("the plan enters pad %s, which %s has registered", v.ClosedPads[0].ID, v.ClosedPads[0].Owner)
 	case len(v.ClosedRegions) > 0:
 		return "the plan enters a closed region: " + strings.Join(v.ClosedRegions, ", ")
 	case len(v.Missed) > 0:

@@ -116,8 +116,6 @@ type flight struct {
 	arrivals  []client.Arrival
 	wasOpen   bool
 	err       error // the first refusal, after which nothing else is flown
-	// marks are kept only for a Course, which makes the list not nil.
-	marks []mark
 }
 
 func (f *flight) plan(cut slicing) (Flight, error) {
@@ -144,11 +142,7 @@ func (f *flight) plan(cut slicing) (Flight, error) {
 		return Flight{}, refuse("pad_margin_m", "is for a route that rises straight up from a pad or comes straight down on one, and this one may not")
 	}
 	plan, err := f.cover(cut)
-	lengthM := 0.0
-	for k := range f.moves {
-		lengthM += geo.DistanceM(f.moves[k].from.at, f.moves[k].to.at)
-	}
-	return Flight{Plan: plan, Arrivals: f.arrivals, LengthM: lengthM, CannotHover: f.may(mission.Planes) && !f.may(^mission.Planes)}, err
+	return Flight{plan, f.arrivals}, err
 }
 
 // fail refuses the route's file or waypoints.

@@ -18,7 +18,6 @@ func (f *flight) flyLine() {
 	}
 	f.now, f.flying = f.lineStart(f.placeOf(&items[0])), true
 	for k := range items {
-		f.mark(&items[k])
 		f.goTo(f.placeOf(&items[k]))
 		f.arrive(&items[k])
 		if len(stops) > 0 && stops[0].Waypoint == k {

@@ -47,10 +47,6 @@ type Request client.Route
 type Flight struct {
 	Plan     *geo.Plan
 	Arrivals []client.Arrival
-	// LengthM is the length over the ground of all that the aircraft may fly.
-	LengthM float64
-	// CannotHover says that the aircraft can only be an aeroplane.
-	CannotHover bool
 }
 
 // Fly returns a flight for each of the route's cruising heights, the most wanted
@@ -60,25 +56,10 @@ func Fly(r *Request, terrain *heights.Terrain) ([]Flight, error) {
 	return r.fly(terrain, defaultSlicing)
 }
 
-func (r *Request) site(terrain *heights.Terrain) heights.Site {
-	return heights.Site{Terrain: terrain, Datum: client.Datum{
+func (r *Request) fly(terrain *heights.Terrain, cut slicing) ([]Flight, error) {
+	site := heights.Site{Terrain: terrain, Datum: client.Datum{
 		Above: r.Above, GeoidM: r.GeoidM, TakeoffElevationM: r.TakeoffElevationM, GroundM: r.GroundM, GroundElevationM: r.GroundElevationM,
 	}}
-}
-
-// cruises returns the route's choices of cruising heights, which are one empty choice if it names none.
-func (r *Request) cruises() [][]float64 {
-	switch {
-	case r.AltitudeM != nil:
-		return [][]float64{{*r.AltitudeM}}
-	case r.CruiseHeightsM == nil:
-		return [][]float64{nil}
-	}
-	return r.CruiseHeightsM
-}
-
-func (r *Request) fly(terrain *heights.Terrain, cut slicing) ([]Flight, error) {
-	site := r.site(terrain)
 	if err := cmp.Or(r.checkRanges(), r.checkShapes(), inRoute(site.Check())); err != nil {
 		return nil, err
 	}
@@ -89,7 +70,12 @@ func (r *Request) fly(terrain *heights.Terrain, cut slicing) ([]Flight, error) {
 	if err := cmp.Or(r.checkFit(m, &site), r.checkEnds(m)); err != nil {
 		return nil, err
 	}
-	choices := r.cruises()
+	choices := r.CruiseHeightsM
+	if r.AltitudeM != nil {
+		choices = [][]float64{{*r.AltitudeM}}
+	} else if choices == nil {
+		choices = [][]float64{nil}
+	}
 	flights, volumes := make([]Flight, len(choices)), 0
 	for k, cruiseM := range choices {
 		f := flight{request: r, mission: m, site: site, cruiseM: cruiseM}
@@ -144,7 +130,7 @@ func (r *Request) read() (m *mission.Mission, err error) {
 	} else if err != nil {
 		return nil, refuse(r.source(), "%v", err)
 	}
-	return m, r.splice(m)
+	return m, nil
 }
 
 func (r *Request) checkRanges() error {

@@ -39,7 +39,7 @@ func (c *cell) find(k key) int {
 	return low
 }
 
-func (c *cell) insert(it *item, room *stock) {
+func (c *cell) insert(it *item) {
 	c.lives |= 1 << it.life()
 	if len(c.pages) == 0 {
 		c.pages, c.lows = []page{{bounds: it.bounds}}, []key{{}}
@@ -47,20 +47,26 @@ func (c *cell) insert(it *item, room *stock) {
 	k := it.key()
 	n := c.find(k)
 	if len(c.pages[n].items) == pageItems {
-		c.split(n, room)
+		c.split(n)
 		if !k.less(c.lows[n+1]) {
 			n++
 		}
 	}
 	p := &c.pages[n]
 	if len(p.items) == cap(p.items) {
-		p.items = room.move(p.items, len(p.items)+2)
+		p.items = roomy(p.items, nil)
 	}
 	p.items = append(p.items, *it)
 	p.include(&it.bounds)
 }
 
-func (c *cell) split(n int, room *stock) {
+// roomy joins items in a new slice with a little room, where append would double it.
+func roomy(a, b []item) []item {
+	n := len(a) + len(b)
+	return append(append(make([]item, 0, min(pageItems, n+min(n+2, 8))), a...), b...)
+}
+
+func (c *cell) split(n int) {
 	items := c.pages[n].items
 	var keys [pageItems]key
 	for i := range items { // insertion sort, computing each key once
@@ -72,8 +78,8 @@ func (c *cell) split(n int, room *stock) {
 	}
 	const half = pageItems / 2
 	c.pages, c.lows = slices.Insert(c.pages, n+1, page{}), slices.Insert(c.lows, n+1, keys[half])
-	c.pages[n+1].fill(append(room.take(half+1), items[half:]...))
-	c.pages[n].fill(room.move(items[:half], half+1))
+	c.pages[n].fill(roomy(items[:half], nil))
+	c.pages[n+1].fill(roomy(items[half:], nil))
 }
 
 func (p *page) fill(items []item) {
@@ -84,7 +90,7 @@ func (p *page) fill(items []item) {
 }
 
 // remove takes out the item with the same key, which must be there.
-func (c *cell) remove(it *item, room *stock) {
+func (c *cell) remove(it *item) {
 	n := c.find(it.key())
 	p := &c.pages[n]
 	i, last := 0, len(p.items)-1
@@ -94,22 +100,20 @@ func (c *cell) remove(it *item, room *stock) {
 	p.items[i], p.items = p.items[last], p.items[:last]
 	switch {
 	case last == 0:
-		c.drop(n, room)
+		c.drop(n)
 	case n > 0 && last+len(c.pages[n-1].items) <= mergeItems:
-		c.merge(n-1, room)
+		c.merge(n - 1)
 	case n+1 < len(c.pages) && last+len(c.pages[n+1].items) <= mergeItems:
-		c.merge(n, room)
+		c.merge(n)
 	}
 }
 
-func (c *cell) merge(n int, room *stock) {
-	first, second := c.pages[n].items, c.pages[n+1].items
-	c.pages[n].fill(append(room.move(first, len(first)+len(second)+1), second...))
-	c.drop(n+1, room)
+func (c *cell) merge(n int) {
+	c.pages[n].fill(roomy(c.pages[n].items, c.pages[n+1].items))
+	c.drop(n + 1)
 }
 
-func (c *cell) drop(n int, room *stock) {
-	room.give(c.pages[n].items)
+func (c *cell) drop(n int) {
 	c.pages, c.lows = slices.Delete(c.pages, n, n+1), slices.Delete(c.lows, n, n+1)
 }
 

@@ -14,7 +14,7 @@ func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 		return err
 	}
 	issued, err := s.provider.Access.Issue(ctx, c.Caller, client.Credential{
-		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Crewed: in.Crewed, Expires: in.Expires.UTC(),
+		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Expires: in.Expires.UTC(),
 	})
 	if err != nil {
 		return err

@@ -40,8 +40,7 @@ const (
 // checked a credential of its own kind. If mayBeUrgent, a Write must later call Classify.
 func (c *Call) Enter(caller admission.Caller, mayBeUrgent bool) error {
 	web.Trust(c.conn)
-	mayBeRoutine := c.route.Class == Urgent && c.route.ReadsIndex // It is a report, which mostly changes nothing.
-	if c.route.Class == Write && mayBeUrgent || mayBeRoutine {
+	if c.route.Class == Write && mayBeUrgent {
 		c.unclassified = true
 		return c.ticket.Enter(c.server.scheduler, caller, Urgent)
 	}
@@ -112,9 +111,6 @@ var yes = []string{"1"}
 func (c *Call) tellLoad() {
 	if c.server.provider.Seated() {
 		c.Writer.Header()[client.SeatHeader] = yes
-		if spare := c.server.config.Spare; spare != nil && spare() > 0 {
-			c.Writer.Header()[client.SpareHeader] = []string{strconv.Itoa(spare())}
-		}
 	}
 	if load := c.server.config.Load; load != nil && load() >= leastToldLoad {
 		c.Writer.Header()[client.LoadHeader] = []string{strconv.Itoa(load())}

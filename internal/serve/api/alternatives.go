@@ -17,6 +17,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/route"
 )
 
+// lowestCruiseM is the least height above the ground or the take-off that a refusal suggests.
+const lowestCruiseM = 20
+
 // offerInput is one plan, or one route.
 type offerInput struct {
 	Volumes volumesInput `json:"volumes"`
@@ -57,25 +60,14 @@ func (c *Call) readOffer(request *provider.Request, in offerInput) error {
 		return invalid("route", "cannot stand beside volumes; give one of them")
 	}
 	flights, err := c.flyRoute(in.Route)
-	if err == nil {
-		c.offerRoute(request, (*client.Route)(in.Route), flights)
+	for _, flight := range flights {
+		request.Offer(flight.Plan)
+		if c.arrivals == nil {
+			c.arrivals = map[int][]client.Arrival{}
+		}
+		c.arrivals[len(request.Alternatives)] = flight.Arrivals
 	}
 	return err
-}
-
-// offerRoute adds a route and its flights to a request, and keeps their arrivals for the answer.
-func (c *Call) offerRoute(request *provider.Request, flown *client.Route, flights []route.Flight) {
-	plans := make([]*geo.Plan, len(flights))
-	for i, flight := range flights {
-		plans[i] = flight.Plan
-	}
-	request.OfferRoute(flown, plans...)
-	if c.arrivals == nil {
-		c.arrivals = map[int][]client.Arrival{}
-	}
-	for i, flight := range flights {
-		c.arrivals[request.Routes[len(request.Routes)-1].First+i] = flight.Arrivals
-	}
 }
 
 // inAlternative makes an error name the alternative that it is about.
@@ -106,7 +98,7 @@ func (in *routeInput) atHeight(terrain *heights.Terrain) func(float64) *geo.Plan
 			cruiseM[i] += byM
 		}
 		overLand := in.Above == client.AboveTakeoff || in.Above == client.AboveGround
-		if byM < 0 && overLand && slices.Min(cruiseM) < route.LowestCruiseM {
+		if byM < 0 && overLand && slices.Min(cruiseM) < lowestCruiseM {
 			return nil
 		}
 		moved.AltitudeM, moved.CruiseHeightsM = nil, [][]float64{cruiseM}

@@ -3,7 +3,6 @@ package api
 // This file puts the API on a listener, and lets a request find out whether its client has hung up.
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,7 +26,7 @@ type Web struct {
 func (s *Server) Web(secure *tls.Config) Web {
 	return Web{endStreams: s.stop, Server: web.New(web.Config{
 		Handler: s, TLS: secure, ConnContext: withConn, Refuse: s.refuse, Logger: s.config.Logger,
-		ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: cmp.Or(s.config.IdleTimeout, idleWait),
+		ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: idleWait,
 	})}
 }
 
@@ -40,7 +39,7 @@ func (w Web) Shutdown(ctx context.Context) error {
 // HTTPServer is Web for a caller that needs HTTP/2.
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
-		Handler: s, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: cmp.Or(s.config.IdleTimeout, idleWait),
+		Handler: s, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: idleWait,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 }

@@ -124,9 +124,6 @@ func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 	if len(f.Details) > 0 {
 		dst = append(append(dst, `,"details":`...), f.Details...)
 	}
-	if len(f.PriorityReason) > 0 {
-		dst = append(append(dst, `,"priority_reason":`...), f.PriorityReason...)
-	}
 	if f.DetailsMissing {
 		dst = append(dst, `,"details_missing":true`...)
 	}

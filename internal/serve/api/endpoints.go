@@ -18,16 +18,13 @@ func (s *Server) routes() map[string]Route {
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
 	importer := s.importer()
 	return map[string]Route{
-		"GET /v1/flights":                {Serve: s.listFlights, Query: listingQuery},
+		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
 		"PUT /v1/flights/{id}":           {Serve: withAssurance(s.putFlight), Fence: s.fenceFlight, Class: Write, Prioritised: true, Query: clearing},
 		"GET /v1/flights/{id}":           {Serve: s.getFlight, ReadsIndex: true},
 		"DELETE /v1/flights/{id}":        {Serve: s.cancelFlight, Class: Urgent},
 		"POST /v1/flights/{id}/activate": {Serve: withAssurance(s.activateFlight), Fence: s.fenceFlight, Class: Write, Prioritised: true, Query: clearing},
 		"POST /v1/flights/{id}/end":      {Serve: s.endFlight, Class: Urgent},
-		"POST /v1/flights/{id}/exit":     {Serve: withAssurance(s.exitFlight), Fence: s.fenceFlight, Class: Urgent, Query: demanding},
 		"POST /v1/flights/{id}/declare":  {Serve: s.declare, Class: Urgent},
-		"GET /v1/flights/{id}/mission":   {Serve: s.getMission, Query: []string{"format"}},
-		"PUT /v1/shifts/{id}":            {Serve: withAssurance(s.putShift), Class: Write, Query: demanding},
 		"POST /v1/check":                 {Serve: s.check, ReadsIndex: true, Query: []string{"page", "flight"}},
 		"POST /v1/route":                 {Serve: previewRoute},
 		"POST /v1/query":                 {Serve: s.query, ReadsIndex: true, Query: page},
@@ -35,7 +32,6 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/positions":                   {Serve: s.reportPositions, Class: Urgent},
 		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, ReadsIndex: true, Class: Urgent},
 		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
-		"POST /v1/positions/passes":            {Serve: s.reportPositionsWithPasses, Class: Urgent, Access: Public},
 		"POST /v1/reservations/{id}/positions": {Serve: withPass(s.reportWithPass), Class: Urgent, Access: Public},
 		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition)},
 		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Urgent, Access: Public},
@@ -52,32 +48,17 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/terms":                {Serve: s.listTerms},
 		"PUT /v1/terms":                {Serve: s.putTerms, Class: Urgent, Access: ProviderOnly},
 
-		"GET /v1/restrictions/{id}/inside": {Serve: withUUID(s.listInside), ReadsIndex: true},
-		"GET /v1/pads":                     {Serve: s.listPads},
-		"PUT /v1/pads/{id}":                {Serve: withUUID(s.putPad), Class: Write, Access: ProviderOnly},
-		"DELETE /v1/pads/{id}":             {Serve: withUUID(s.deletePad), Class: Write, Access: ProviderOnly},
-		"GET /v1/outrankings":              {Serve: s.listOutrankings, Access: ProviderOnly},
-
 		"PUT /v1/restrictions/{id}/admits/{reservation}":    {Serve: withAssurance(withUUID(s.setAdmission)), Fence: withUUID(s.fenceEntry), Class: Urgent, Query: demanding},
 		"DELETE /v1/restrictions/{id}/admits/{reservation}": {Serve: withAssurance(withUUID(s.setAdmission)), Class: Urgent, Query: demanding},
 
-		"POST /v1/tracks": {Serve: s.feedTracks, Class: Urgent},
-
-		"PUT /v1/geozones/{id}":    {Serve: importer, Fence: s.fenceImports, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
-		"DELETE /v1/geozones/{id}": {Serve: importer, Fence: s.fenceImports, Class: Write, Lasting: true, Query: []string{"dry_run"}},
+		"PUT /v1/geozones/{id}":    {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
+		"DELETE /v1/geozones/{id}": {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run"}},
 
 		"POST /v1/history":                   {Serve: s.readHistory, Query: page, WithoutPool: true},
 		"GET /v1/flights/{id}/timeline":      {Serve: s.getTimeline, Query: page},
 		"GET /v1/reservations/{id}/timeline": {Serve: withUUID(s.getReservationTimeline), Access: ProviderOnly, Query: page},
 		"GET /v1/flights/{id}/receipt":       {Serve: s.getFlightReceipt},
 		"GET /v1/reservations/{id}/receipt":  {Serve: withUUID(s.getReceipt)},
-
-		"GET /v1/restrictions":      {Serve: s.listRestrictions, ReadsIndex: true, Query: []string{"page", "authority"}},
-		"POST /v1/history/period":   {Serve: s.readPeriod, Access: ProviderOnly, Query: page, Lasting: true, WithoutPool: true},
-		"POST /v1/history/activity": {Serve: s.readActivity, Access: ProviderOnly, Lasting: true, WithoutPool: true},
-
-		"GET /v1/flights/{id}/flown":      {Serve: s.getFlown, Query: []string{"format", "from", "until"}},
-		"GET /v1/reservations/{id}/flown": {Serve: withUUID(s.getReservationFlown), Access: ProviderOnly, Query: []string{"format", "from", "until"}},
 
 		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
 		"PUT /v1/subscriptions/{id}":    {Serve: s.putSubscription, Fence: s.fenceSubscription, Class: Write, Subscribes: true},
@@ -96,7 +77,7 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/operators/{id}":              {Serve: s.getOperator, WithoutPool: true},
 		"PUT /v1/operators/{id}":              {Serve: s.putOperator, BookUse: OutlastsRestore, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
 		"PATCH /v1/operators/{id}":            {Serve: s.patchOperator, BookUse: OutlastsRestore, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
-		"GET /v1/operators/{id}/flights":      {Serve: s.listOperatorFlights, Access: ProviderOnly, Query: listingQuery},
+		"GET /v1/operators/{id}/flights":      {Serve: s.listOperatorFlights, Access: ProviderOnly, Query: []string{"page", "live", "limit"}},
 		"GET /v1/reservations/{id}/flight":    {Serve: withUUID(s.getOwnership), Access: ProviderOnly},
 		"DELETE /v1/reservations/{id}/flight": {Serve: withUUID(s.cancelWhoever), Class: Urgent, Access: ProviderOnly},
 

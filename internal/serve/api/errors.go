@@ -69,8 +69,8 @@ func Problem(err error) *provider.Error {
 // trueReason names the cause when a request has given up a wait. That is a lost
 // majority if a log is unavailable, and otherwise the load on the node.
 func (c *Call) trueReason(ctx context.Context, err error) error {
-	if err == nil || c.server.config.observer != nil {
-		return err
+	if err == nil {
+		return nil
 	}
 	deadline, _ := ctx.Deadline()
 	switch code := Problem(err).Code; {

@@ -20,9 +20,9 @@ const (
 	stalledWait = 5 * time.Minute
 	// crowdedPause is how often a stream that may not go on looks again.
 	crowdedPause = 10 * time.Millisecond
-	// A chunk is what a stream makes in one turn, and holds while its reader is slow. Unless slow readers hold
-	// much it may be large, so that a busy stream keeps up although it must wait for each turn.
-	leastChunkBytes, mostChunkBytes = 32 << 10, 512 << 10
+	// A chunk is what a stream makes in one turn, and holds while its reader is slow. Where streams
+	// are few it is larger, so that a busy one keeps up although it must wait for each turn.
+	leastChunkBytes, mostChunkBytes, allChunksBytes = 32 << 10, 512 << 10, 8 << 20
 )
 
 // stream is one connection of server-sent events.
@@ -139,10 +139,7 @@ func (s *stream) awaitTurn() error {
 
 // chunkBytes is the size at which a chunk ends.
 func (s *stream) chunkBytes() int {
-	if s.call.ticket.MaySendMuch() {
-		return mostChunkBytes
-	}
-	return leastChunkBytes
+	return min(max(allChunksBytes/int(s.call.server.config.Feed.Stats().Streams), leastChunkBytes), mostChunkBytes)
 }
 
 // sendChanges sends one chunk. If there may be more, the reader is left ready,
@@ -202,11 +199,8 @@ func (s *stream) sendNews() error {
 	chunkBytes, buffer := s.chunkBytes(), takeBuffer()
 	out := *buffer
 	defer func() { returnBuffer(buffer, out) }()
-	offering, cancel := context.WithTimeout(s.call.Request.Context(), newsOfferTime)
-	defer cancel()
 	err := s.flights.Read(func(news news.News) bool {
 		out = appendFlightHead(append(out, "event: flight\ndata: "...), news)
-		out = appendWayOut(out, s.call.server.guide.Offer(offering, &s.call.ticket, news.Entry, news.Flags))
 		out = append(appendName(append(out, `,"provider":`...), news.Entry.Owner), "}\n\n"...)
 		return len(out) < chunkBytes
 	})

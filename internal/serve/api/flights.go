@@ -20,15 +20,13 @@ import (
 
 // planInput is the body of a flight and of a dry run.
 type planInput struct {
-	Volumes        volumesInput      `json:"volumes"`
-	Route          *routeInput       `json:"route"`
-	Alternatives   alternativesInput `json:"alternatives"`
-	Priority       number            `json:"priority"`
-	Details        jsontext.Value    `json:"details"`
-	PriorityReason string            `json:"priority_reason"`
-	DelayUpToS     number            `json:"delay_up_to_s"`
-	Detour         *detourInput      `json:"detour"`
-	Page           string            `json:"page"`
+	Volumes      volumesInput      `json:"volumes"`
+	Route        *routeInput       `json:"route"`
+	Alternatives alternativesInput `json:"alternatives"`
+	Priority     number            `json:"priority"`
+	Details      jsontext.Value    `json:"details"`
+	DelayUpToS   number            `json:"delay_up_to_s"`
+	Page         string            `json:"page"`
 }
 
 func (c *Call) readPlan() (*provider.Request, error) {
@@ -46,13 +44,10 @@ func (c *Call) readPlan() (*provider.Request, error) {
 	}
 	request.WindowUS = window.Microseconds()
 	request.Details, err = detailsOf(in.Details)
-	if err := cmp.Or(err, request.AddPriorityReason(in.PriorityReason)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if err := c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives); err != nil {
-		return nil, err
-	}
-	return request, c.readDetour(request, in.Detour, in.Route)
+	return request, c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
 }
 
 // request reads what flights and raw commits have in common.
@@ -100,7 +95,7 @@ func (c *Call) answerFlight(ctx context.Context, guard provider.PassGuard, statu
 	if err == nil {
 		c.beginVersion(status, flight.Entry)
 		c.writeFlight(flight)
-		c.out = append(c.appendFlown(c.out, flight), '}')
+		c.out = append(appendArrivals(c.out, c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
 	}
 	return err
 }
@@ -137,10 +132,7 @@ func (s *Server) check(ctx context.Context, c *Call) error {
 func (s *Server) getFlight(ctx context.Context, c *Call) error {
 	guard := c.guardPass()
 	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
-	if err = c.answerFlight(ctx, guard, http.StatusOK, flight, err); err == nil {
-		c.offerWayOut(ctx, flight)
-	}
-	return err
+	return c.answerFlight(ctx, guard, http.StatusOK, flight, err)
 }
 
 func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
@@ -165,23 +157,18 @@ func (s *Server) activateFlight(ctx context.Context, c *Call) error {
 	return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), &provider.Request{Plan: flight.Entry.Plan, Priority: flight.Entry.Priority}))
 }
 
-// decodeIfAny is Decode for a body that may be left out.
-func (c *Call) decodeIfAny(into any) error {
-	if c.Request.ContentLength == 0 {
-		return nil
-	}
-	return c.Body(func(body []byte) error {
-		if len(body) == 0 {
-			return nil
-		}
-		return decodeJSON(body, into)
-	})
-}
-
 // changeState takes a flight one step through its life. A body would be ignored, so one with any field is refused.
 func (c *Call) changeState(ctx context.Context, do func(ctx context.Context, c provider.Caller, flight, token string) (*provider.Flight, error)) error {
-	if err := c.decodeIfAny(&struct{}{}); err != nil {
-		return err
+	if c.Request.ContentLength != 0 {
+		err := c.Body(func(body []byte) error {
+			if len(body) == 0 {
+				return nil
+			}
+			return decodeJSON(body, &struct{}{})
+		})
+		if err != nil {
+			return err
+		}
 	}
 	guard := c.guardPass()
 	flight, err := do(ctx, c.Caller, c.id(), c.ifMatch())
@@ -197,20 +184,10 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	appendItem := appendFlight
-	if volumes, err := c.flag("volumes"); err != nil {
-		return err
-	} else if !volumes && c.Query.Has("volumes") {
-		appendItem = appendFlightBriefly
-	}
 	if err := c.Costly(); err != nil {
 		return err
 	}
-	filter, err := c.readFilter()
-	if err != nil {
-		return err
-	}
-	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit, Filter: filter})
+	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit})
 	var unnamed []index.ID
 	if err == nil && next == "" {
 		unnamed, err = s.provider.Usage.Unnamed(ctx)
@@ -218,7 +195,7 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	answerList(c, "flights", flights, appendItem, next)
+	answerList(c, "flights", flights, appendFlight, next)
 	c.appendUnnamed(unnamed)
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"path"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -121,7 +121,7 @@ var viewParameters = []string{"above", "geoid_m", "takeoff_elevation_m", "ground
 // does a receipt or history, which are shown as they were signed.
 func (c *Call) takesView(name string) bool {
 	return slices.Contains(viewParameters, name) && !c.route.AnyQuery && !c.route.Lasting &&
-		!slices.Contains([]string{"receipt", "history", "mission"}, path.Base(c.Request.Pattern))
+		!strings.HasSuffix(c.Request.Pattern, "/receipt") && c.Request.Pattern != "POST /v1/history"
 }
 
 // readDatum reads a datum from the query.

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/airpact/airpact/internal/provider/history"
-	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -23,52 +22,37 @@ func (s *Server) readHistory(ctx context.Context, c *Call) error {
 	if !in.At.given {
 		return invalid("at", isMissing)
 	}
-	area, first, err := c.pastArea(in.Area, in.At, instant{in.At.us + 1, true})
+	if in.Area != nil {
+		if in.Area.Start.given || in.Area.End.given {
+			return invalid("area", "takes no start or end here; give the time as at")
+		}
+		in.Area.Start, in.Area.End = in.At, instant{in.At.us + 1, true}
+	}
+	area, err := in.Area.area(s.config.Terrain)
 	if err != nil {
 		return err
+	}
+	first, err := strconv.ParseUint(cmp.Or(c.Query.Get("page"), "0"), 10, 62)
+	if err != nil {
+		return errBadPage
 	}
 	if err := cmp.Or(c.Costly(), c.hold(2*listBytes)); err != nil {
 		return err
 	}
 	answer, next, err := s.config.History.At(ctx, in.At.us, area, int64(first))
-	if err != nil {
-		return historyError(err)
-	}
-	if next != 0 {
-		answer.Next = strconv.FormatInt(next, 10)
-	}
-	return c.JSON(http.StatusOK, answer)
-}
-
-// pastArea returns the area of a question to history, with its times, and where its page starts.
-func (c *Call) pastArea(in *volumeInput, from, until instant) (area *geo.Plan, first uint64, err error) {
-	if in != nil {
-		if in.Start.given || in.End.given {
-			return nil, 0, invalid("area", "takes no start or end here; give the time beside it")
-		}
-		in.Start, in.End = from, until
-	}
-	if area, err = in.area(c.server.config.Terrain); err != nil {
-		return nil, 0, err
-	}
-	if first, err = strconv.ParseUint(cmp.Or(c.Query.Get("page"), "0"), 10, 62); err != nil {
-		return nil, 0, errBadPage
-	}
-	return area, first, nil
-}
-
-func historyError(err error) error {
 	switch {
-	case errors.Is(err, history.ErrTooMany):
-		return invalid("until", err.Error())
 	case errors.Is(err, history.ErrTooRecent):
 		return Fail(http.StatusConflict, "too_recent", "%v", err)
 	case errors.Is(err, history.ErrTooOld):
 		return Fail(http.StatusGone, "gone", "%v", err)
 	case errors.Is(err, history.ErrMissing):
 		return Fail(http.StatusNotFound, "no_history", "%v", err)
+	case err != nil:
+		return err
+	case next != 0:
+		answer.Next = strconv.FormatInt(next, 10)
 	}
-	return err
+	return c.JSON(http.StatusOK, answer)
 }
 
 func (s *Server) getTimeline(ctx context.Context, c *Call) error {

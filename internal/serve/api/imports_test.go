@@ -69,19 +69,20 @@ func TestARefusedImportLeavesAColleaguesAlone(t *testing.T) {
 	require.NoError(t, importZones(0, 1)(t.Context(), near.owner))
 }
 
-func TestAnImportWithABasisOfZeroIsGivenOne(t *testing.T) {
+func TestAnImportWithNoNameAndABasisOfZeroIsPlain(t *testing.T) {
 	t.Parallel()
 	n := serveOne(t)
-	require.NoError(t, importZones(0)(t.Context(), n.owner))
-	for _, c := range []struct{ method, call string }{{http.MethodPut, ""}, {http.MethodDelete, "named"}, {http.MethodDelete, ""}} {
+	for _, c := range []struct {
+		method, call string
+		status       int
+	}{{http.MethodPut, "", http.StatusOK}, {http.MethodDelete, "named", http.StatusTooEarly}, {http.MethodDelete, "", http.StatusOK}} {
 		r, err := http.NewRequestWithContext(t.Context(), c.method, n.web.URL+"/v1/geozones/land", bytes.NewReader(zonesOver(0)))
 		require.NoError(t, err)
 		r.Header = http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.BasisHeader: {"0"}, client.CallHeader: {c.call}}
 		answer, err := http.DefaultClient.Do(r)
 		require.NoError(t, err)
 		require.NoError(t, answer.Body.Close())
-		require.Equal(t, http.StatusTooEarly, answer.StatusCode)
-		require.NotEmpty(t, answer.Header.Get(client.BasisHeader))
+		require.Equal(t, c.status, answer.StatusCode)
 	}
 }
 

@@ -21,7 +21,6 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/branch"
 )
 
 const (
@@ -36,7 +35,7 @@ type callKey struct {
 	// name is the client's random text, or "".
 	name string
 	// basis is this try's. No try with a basis below first can have taken effect, and none at all if first is 0.
-	basis, first branch.Basis
+	basis, first attempts.Basis
 }
 
 func parseKey(text string) (callKey, error) {
@@ -44,7 +43,7 @@ func parseKey(text string) (callKey, error) {
 	if parts := datedKey.FindStringSubmatch(text); parts != nil {
 		first, _ := strconv.ParseUint(parts[1], 10, 64) // Any 19 digits fit.
 		basis, _ := strconv.ParseUint(parts[2], 10, 64)
-		key = callKey{name: parts[3], basis: branch.Basis(basis), first: branch.Basis(first)}
+		key = callKey{name: parts[3], basis: attempts.Basis(basis), first: attempts.Basis(first)}
 	}
 	if key.name == "" || len(key.name) > maxKeyBytes {
 		return key, invalid(client.KeyHeader, fmt.Sprintf("must be %q and a random text of 1 to %d bytes, or the value from an earlier answer", keyPrefix, maxKeyBytes))
@@ -54,7 +53,7 @@ func parseKey(text string) (callKey, error) {
 
 // renewed returns the key for the call's next try. A node cannot tell whether a try with
 // this key has gone unanswered, so each try counts as a repeat of the first that had a basis.
-func (k callKey) renewed(newest branch.Basis) string {
+func (k callKey) renewed(newest attempts.Basis) string {
 	return fmt.Sprintf("%s%d:%d:%s", keyPrefix, cmp.Or(k.first, newest), newest, k.name)
 }
 

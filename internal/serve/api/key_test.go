@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/provider/branch"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/serve/api/apitest"
@@ -26,7 +26,7 @@ type dated struct{}
 func (dated) RoundTrip(r *http.Request) (*http.Response, error) {
 	if name := r.Header.Get(client.CallHeader); name != "" {
 		basis, _ := strconv.ParseUint(r.Header.Get(client.BasisHeader), 10, 64)
-		r.Header.Set(client.KeyHeader, callKey{name: name}.renewed(branch.Basis(basis)))
+		r.Header.Set(client.KeyHeader, callKey{name: name}.renewed(attempts.Basis(basis)))
 		r.Header.Del(client.BasisHeader)
 		r.Header.Del(client.CallHeader)
 	}
@@ -122,6 +122,4 @@ func TestAnotherFileUnderAnImportsKeyIsNotCalledImported(t *testing.T) {
 	expect(504, key, 0, 1) // A 200 would say that the second zone is closed.
 	expect(504, expect(425, "airpact:daily", 0, 1), 0, 1)
 	expect(200, expect(425, "airpact:another", 0, 1), 0, 1)
-	expect(200, key, 0)
-	expect(504, key, 0, 2) // The set has been changed since, so it cannot show whether this is the first try's file.
 }

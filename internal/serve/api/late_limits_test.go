@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/provider/branch"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -46,7 +46,7 @@ func TestALateTryDoesNotLandAfterARefusalForALimit(t *testing.T) {
 			acme := n.owner.WithToken(issued.Token)
 			require.NoError(t, c.before(ctx, acme))
 			require.NoError(t, errOf(n.owner.SetOperator(ctx, "acme", c.limit)))
-			late, err := client.New(client.Config{URLs: []string{n.web.URL}, Token: issued.Token, NoRetry: true, Transport: statedAt(branch.At(n.IndexLog, n.Index.Seq()))})
+			late, err := client.New(client.Config{URLs: []string{n.web.URL}, Token: issued.Token, NoRetry: true, Transport: statedAt(attempts.BasisAt(n.IndexLog, n.Index.Seq()))})
 			require.NoError(t, err)
 
 			failure(t, http.StatusForbidden, c.refused(ctx, acme))

@@ -126,15 +126,10 @@ func lateRestore(restore func(backup []byte) try) lateOrder {
 
 // otherLateOrders are for the writes that lateOrders and lateBookOrders leave out.
 var otherLateOrders = map[string]lateOrder{
-	"a shift, after its flight was shifted back": after(send("PUT", "/v1/flights/f", plan(pad(0))), then(
-		send("PUT", "/v1/shifts/later", client.ShiftRequest{Start: departure, ByS: 60}),
-		send("PUT", "/v1/shifts/sooner", client.ShiftRequest{Start: departure, ByS: -60}))),
 	"a restriction, after its retry was lifted":                  then(restrict, unrestrict),
 	"a lift, after its retry and a new restriction":              after(restrict, then(unrestrict, restrict)),
 	"an admission, after its retry was withdrawn":                after(restrict, then(admit, unadmit)),
 	"a withdrawal, after its retry and an admission":             after(restrict, then(unadmit, admit)),
-	"a pad, after its retry was removed":                         then(registerPad, removePad),
-	"a pad's removal, after its retry and a new pad":             then(removePad, registerPad),
 	"terms, after their retry and stricter ones":                 then(closeRegion(1), closeRegion(50)),
 	"an import, after its retry and a newer edition":             then(importZones(0), importZones(0, 1)),
 	"a set's lift, after its retry and an import":                then(send("DELETE", "/v1/geozones/land", nil), importZones(0)),
@@ -146,18 +141,6 @@ var otherLateOrders = map[string]lateOrder{
 	"a webhook, after its retry was deleted":              after(allowWebhooks("127.0.0.1"), then(putWebhook, deleteWebhook)),
 	"a webhook's deletion, after its retry and a new one": after(allowWebhooks("127.0.0.1"), then(deleteWebhook, putWebhook)),
 	"hosts for webhooks, after their retry and fewer":     then(allowWebhooks("127.0.0.1"), allowWebhooks()),
-	"a landing, after its retry and an exit": func(t *testing.T, c *client.Client, lose func(try)) {
-		eastbound(t, c, "f", -540, 0)
-		closure := send("PUT", "/v1/restrictions/"+lateUUID, client.RestrictionRequest{Volumes: []client.Volume{around(spot(0, 0), 800)}})
-		exit := func(kind string) try { return send("POST", "/v1/flights/f/exit", client.ExitRequest{Kind: kind}) }
-		after(closure, then(exit(client.WayLanding), exit(client.WayExit)))(t, c, lose)
-	},
-	"a track, after a later one": func(t *testing.T, c *client.Client, lose func(try)) {
-		feed := func(eastM float64, when time.Time) try {
-			return send("POST", "/v1/tracks", map[string]any{"tracks": []client.Track{helicopter("h", eastM, 0, when)}})
-		}
-		then(feed(0, time.Now()), feed(500, time.Now().Add(time.Second)))(t, c, lose)
-	},
 	"a rotation, after another": func(t *testing.T, c *client.Client, lose func(try)) {
 		lose(rotateOperator())
 		require.NoError(t, rotateOperator()(t.Context(), c))
@@ -210,12 +193,6 @@ var statedLateOrders = map[string]lateOrder{
 	"one of many reports, after a newer one": thenStrays(func(_ *client.Flight, at any) try {
 		at.(map[string]any)["flight"] = "f"
 		return send("POST", "/v1/positions", map[string]any{"reports": []any{at}})
-	}),
-	"one of many reports with passes, after a newer one": thenStrays(func(f *client.Flight, at any) try {
-		at.(map[string]any)["reservation"], at.(map[string]any)["pass"] = f.Reservation, f.Pass
-		return func(ctx context.Context, c *client.Client) error {
-			return send("POST", "/v1/positions/passes", map[string]any{"reports": []any{at}})(ctx, c.WithToken(f.Pass))
-		}
 	}),
 	"a report with a pass, after a newer one": thenStrays(func(f *client.Flight, at any) try {
 		return func(ctx context.Context, c *client.Client) error {

@@ -98,9 +98,6 @@ func (l *lease) check() (provider.Caller, error) {
 	defer cancel()
 	ctx, stop := l.call.patienceForBook(ctx)
 	defer stop()
-	if o := l.call.server.config.observer; o != nil {
-		return o.authenticate(l.token)
-	}
 	if l.call.route.Restores {
 		return l.call.server.provider.Access.AuthenticateForRestore(ctx, l.keyProof)
 	}

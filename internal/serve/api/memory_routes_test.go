@@ -25,7 +25,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/serve/api"
 	"github.com/airpact/airpact/internal/serve/console"
-	"github.com/airpact/airpact/internal/serve/f3411"
 	"github.com/airpact/airpact/internal/serve/f3548"
 )
 
@@ -61,10 +60,10 @@ func newWholeNode(t *testing.T) wholeNode {
 		Receipts: receipt.New(receipt.Config{Index: n.Index, Barrier: n.IndexLog.Barrier, Network: noMesh{}}),
 	})
 	require.NoError(t, console.Mount(server, console.Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Now: time.Now}))
-	f3411.Mount(f3548.New(f3548.Config{
+	f3548.New(f3548.Config{
 		Provider: "alpha", Registry: registry.New(n.Index, "alpha"), Log: n.IndexLog, Network: noMesh{}, Proposer: n.Proposer(),
 		Now: time.Now, Logger: logger,
-	}, server))
+	}, server)
 	return wholeNode{server, n.Credentials.Provider}
 }
 

@@ -31,20 +31,16 @@ func (s *Server) newMetrics() metrics {
 			func() float64 { return float64(s.scheduler.InProgress(class)) })
 	}
 	for name, log := range map[string]Log{"index": s.config.IndexLog, "book": s.config.BookLog} {
-		if log == nil { // An observer has no book.
-			continue
-		}
 		for _, g := range logGauges {
 			gauge("log_"+g.name, g.help, prometheus.Labels{"log": name}, func() float64 { return g.value(log.Status()) })
 		}
 	}
-	if stats := s.config.Feed.Stats; s.config.observer == nil {
-		gauge("subscriptions", "The provider's subscriptions.", nil, func() float64 { return float64(stats().Subscriptions) })
-		gauge("event_streams", "Open event streams.", nil, func() float64 { return float64(stats().Streams) })
-		gauge("event_history_bytes", "Memory kept for streams that resume.", nil, func() float64 { return float64(stats().RingBytes) })
-		add.NewCounterFunc(prometheus.CounterOpts{Name: "airpact_event_resyncs_total", Help: "Readers told to query again."},
-			func() float64 { return float64(stats().Resyncs) })
-	}
+	stats := s.config.Feed.Stats
+	gauge("subscriptions", "The provider's subscriptions.", nil, func() float64 { return float64(stats().Subscriptions) })
+	gauge("event_streams", "Open event streams.", nil, func() float64 { return float64(stats().Streams) })
+	gauge("event_history_bytes", "Memory kept for streams that resume.", nil, func() float64 { return float64(stats().RingBytes) })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "airpact_event_resyncs_total", Help: "Readers told to query again."},
+		func() float64 { return float64(stats().Resyncs) })
 	return metrics{
 		events: add.NewCounter(prometheus.CounterOpts{Name: "airpact_events_total", Help: "Events sent."}),
 		answers: add.NewCounterVec(prometheus.CounterOpts{

@@ -29,13 +29,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/page"
         - $ref: "#/components/parameters/live"
-        - $ref: "#/components/parameters/flightStates"
-        - $ref: "#/components/parameters/flightFlags"
-        - $ref: "#/components/parameters/inCircle"
-        - $ref: "#/components/parameters/inPolygon"
-        - $ref: "#/components/parameters/flyingFrom"
-        - $ref: "#/components/parameters/flyingUntil"
-        - $ref: "#/components/parameters/withVolumes"
         - $ref: "#/components/parameters/limit"
       responses:
         "200": {$ref: "#/components/responses/Flights"}
@@ -100,21 +93,6 @@ paths:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/flights/{id}/exit:
-    parameters: [$ref: "#/components/parameters/name"]
-    post:
-      operationId: exitFlight
-      summary: Replace the plan of a caught drone by its way out
-      description: |
-        The answer's `way_out` says what to fly. A repeat changes nothing while the drone keeps to that.
-        A 409 leaves the old plan in force: `not_caught` if no flag has the drone in it, and `no_way_out` if none is clear.
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
-      requestBody:
-        content: {application/json: {schema: {$ref: "#/components/schemas/ExitRequest"}}}
-      responses:
-        "200": {$ref: "#/components/responses/Flight"}
-        "409": {$ref: "#/components/responses/Refusal"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}/declare:
     parameters: [$ref: "#/components/parameters/name"]
     post:
@@ -172,37 +150,6 @@ paths:
             Airpact-Basis: {$ref: "#/components/headers/basis"}
             Airpact-Seat: {$ref: "#/components/headers/seat"}
             Airpact-Load: {$ref: "#/components/headers/load"}
-            Airpact-Spare: {$ref: "#/components/headers/spare"}
-          description: A result for each report, in their order.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [results]
-                properties:
-                  results: {type: array, items: {$ref: "#/components/schemas/ReportResult"}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/positions/passes:
-    post:
-      operationId: reportPositionsWithPasses
-      summary: Report the positions of many flights at any provider, each with its pass
-      description: The bearer is the pass of any flight in the air. Each report is judged and answered as if it were a request of its own, sent at the same moment.
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      security: [pass: []]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [reports]
-              properties:
-                reports: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/PassReport"}}
-      responses:
-        "200":
-          headers: *headers
           description: A result for each report, in their order.
           content:
             application/json:
@@ -293,7 +240,7 @@ paths:
         required: true
         content:
           application/vnd.airpact.compact:
-            schema: {type: string, format: binary, description: "Up to 32 areas, as docs/reference/compact.md describes."}
+            schema: {type: string, format: binary, description: "Up to 32 areas, as docs/compact.md describes."}
           application/json:
             schema:
               type: object
@@ -334,54 +281,8 @@ paths:
       responses:
         "200":
           headers: *headers
-          description: "`airpact history verify` checks it offline. docs/reference/history.md describes the proof."
+          description: "`airpact history verify` checks it offline. docs/history.md describes the proof."
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/history/period:
-    post:
-      operationId: readHistoryPeriod
-      summary: List what held an area during a period (an observer's credential, or the provider's)
-      description: A period may last 31 days. The answer may take more than 5 s, and a node reads one period at a time.
-      parameters: [$ref: "#/components/parameters/page"]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [from, until, area]
-              properties:
-                from: {type: string, format: date-time}
-                until: {type: string, format: date-time}
-                area: {$ref: "#/components/schemas/Area", description: It has no start or end.}
-      responses:
-        "200":
-          headers: *headers
-          description: Each version once, in the order in which they were made.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Period"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/history/activity:
-    post:
-      operationId: readActivity
-      summary: Report each provider's flights, priorities and conformance (an observer's credential, or the provider's)
-      description: It has the limits of `/v1/history/period`.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [from, until]
-              properties:
-                from: {type: string, format: date-time}
-                until: {type: string, format: date-time}
-      responses:
-        "200":
-          headers: *headers
-          description: The report.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}/timeline:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/page"]
@@ -398,30 +299,6 @@ paths:
       summary: The same for any flight of this provider (the provider's credential)
       responses:
         "200": {$ref: "#/components/responses/Timeline"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/flights/{id}/flown:
-    parameters:
-      - $ref: "#/components/parameters/name"
-      - {name: format, in: query, description: The default is `json`., schema: {type: string, enum: [json, geojson, csv]}}
-      - {name: from, in: query, description: Leaves out earlier reports., schema: {type: string, format: date-time}}
-      - {name: until, in: query, description: Leaves out reports from then on., schema: {type: string, format: date-time}}
-    get:
-      operationId: getFlownTrack
-      summary: Read where a flight flew, and how well it conformed
-      responses:
-        "200": {$ref: "#/components/responses/FlownTrack"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/reservations/{id}/flown:
-    parameters:
-      - $ref: "#/components/parameters/uuid"
-      - {name: format, in: query, description: The default is `json`., schema: {type: string, enum: [json, geojson, csv]}}
-      - {name: from, in: query, description: Leaves out earlier reports., schema: {type: string, format: date-time}}
-      - {name: until, in: query, description: Leaves out reports from then on., schema: {type: string, format: date-time}}
-    get:
-      operationId: getReservationFlownTrack
-      summary: The same for any flight of this provider (the provider's credential)
-      responses:
-        "200": {$ref: "#/components/responses/FlownTrack"}
         default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}/receipt:
     parameters: [$ref: "#/components/parameters/name"]
@@ -563,27 +440,6 @@ paths:
         "200": {$ref: "#/components/responses/Reservation"}
         "409": {$ref: "#/components/responses/Refusal"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/restrictions:
-    get:
-      operationId: listRestrictions
-      summary: List every restriction that is in force or to come
-      parameters:
-        - $ref: "#/components/parameters/page"
-        - {name: authority, in: query, description: Only those of the authority with this id., schema: {type: string}}
-      responses:
-        "200":
-          headers: *headers
-          description: One page, in the order of their ids.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [reservations]
-                properties:
-                  reservations: {$ref: "#/components/schemas/Reservations"}
-                  next: {type: string}
-        default: {$ref: "#/components/responses/Error"}
   /v1/restrictions/{id}:
     parameters: [$ref: "#/components/parameters/uuid"]
     put:
@@ -619,17 +475,6 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/restrictions/{id}/inside:
-    parameters: [$ref: "#/components/parameters/uuid"]
-    get:
-      operationId: listInside
-      summary: List the drones that may be in a restriction now (its authority's credential)
-      responses:
-        "200":
-          headers: *headers
-          description: All of them, of every provider, by reservation.
-          content: {application/json: {schema: {$ref: "#/components/schemas/InsideList"}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/restrictions/{id}/admits/{reservation}:
     parameters:
       - $ref: "#/components/parameters/uuid"
@@ -651,37 +496,6 @@ paths:
       summary: Admit it no longer, which flags it if it is there
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/tracks:
-    post:
-      operationId: feedTracks
-      summary: Close the sky just ahead of crewed aircraft (a credential for crewed traffic)
-      description: |
-        Each aircraft gets an envelope, which is a restriction whose `authority` is `crewed traffic`. That is never refused for
-        what is beneath it, and lapses within 45 s. Send each track about once a second: few need a write.
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [tracks]
-              properties:
-                tracks: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Track"}}
-      responses:
-        "200":
-          headers: *headers
-          description: A result for each track, in order.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [results]
-                properties:
-                  results: {type: array, items: {$ref: "#/components/schemas/TrackResult"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/geozones/{id}:
     parameters:
@@ -740,52 +554,6 @@ paths:
           headers: *headers
           description: The terms in force.
           content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/pads:
-    get:
-      operationId: listPads
-      summary: List every provider's registered pads
-      responses:
-        "200":
-          headers: *headers
-          description: The oldest come first.
-          content: {application/json: {schema: {$ref: "#/components/schemas/PadList"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/pads/{id}:
-    parameters: [$ref: "#/components/parameters/uuid"]
-    put:
-      operationId: putPad
-      summary: Register or replace a pad (the provider's credential)
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/PadRequest"}}}
-      responses:
-        "200":
-          headers: *headers
-          description: The pad was registered already, and is now as given.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Pad"}}}
-        "201":
-          headers: *headers
-          description: The pad is new.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Pad"}}}
-        default: {$ref: "#/components/responses/Error"}
-    delete:
-      operationId: deletePad
-      summary: Remove a pad, if there is one (the provider's credential)
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      responses:
-        "200": {$ref: "#/components/responses/Empty"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/outrankings:
-    get:
-      operationId: listOutrankings
-      summary: Count how often each provider has outranked each (the provider's credential)
-      responses:
-        "200":
-          headers: *headers
-          description: One entry for each pair of which one has outranked the other.
-          content: {application/json: {schema: {$ref: "#/components/schemas/OutrankingList"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/subscriptions:
     get:
@@ -937,7 +705,7 @@ paths:
       responses:
         "200":
           headers: {<<: *headers, Airpact-Cursor: {$ref: "#/components/headers/cursor"}}
-          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews. If the request accepts `application/vnd.airpact.compact`, a Change's `reservation` is a string, as docs/reference/compact.md describes.
+          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews. If the request accepts `application/vnd.airpact.compact`, a Change's `reservation` is a string, as docs/compact.md describes.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/operators:
@@ -981,7 +749,6 @@ paths:
               properties:
                 limits: {$ref: "#/components/schemas/Limits"}
                 suspended: {type: boolean, description: "It can no longer file, change or activate a flight on the ground."}
-                pad_groups: {$ref: "#/components/schemas/PadGroups"}
       responses:
         "200": {$ref: "#/components/responses/OperatorAnswer"}
         default: {$ref: "#/components/responses/Error"}
@@ -999,43 +766,8 @@ paths:
               properties:
                 limits: {$ref: "#/components/schemas/Limits"}
                 suspended: {type: boolean, description: "It can no longer file, change or activate a flight on the ground."}
-                pad_groups: {$ref: "#/components/schemas/PadGroups"}
       responses:
         "200": {$ref: "#/components/responses/OperatorAnswer"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/flights/{id}/mission:
-    get:
-      operationId: getMission
-      summary: Read the route that a flight has been granted, also as a file
-      description: |
-        A flight whose plan was given as volumes answers 404 `no_route`. A file that an
-        autopilot could not fly within the flight's volumes is refused with 400 `does_not_fit`.
-      parameters:
-        - $ref: "#/components/parameters/name"
-        - {name: format, in: query, description: The file to add to the answer., schema: {type: string, enum: [plan, waypoints, fence, geojson, kml, original]}}
-      responses:
-        "200":
-          headers: *headers
-          description: The mission.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Mission"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/shifts/{id}:
-    put:
-      operationId: putShift
-      summary: Move many flights by the same time, or cancel them
-      description: |
-        The set's own old plans are not in its way. A flight that cannot move keeps its plan, and so does each that would then meet it.
-        The first try fixes the set. A repeat finishes what is left or gives the same answer, and no flight moves twice.
-        Another request under the same id gets 400. The repeat of a `majority` shift says whether it has since been certified or undone.
-      parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/assurance", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/ShiftRequest"}}}
-      responses:
-        "200":
-          headers: *headers
-          description: What became of each flight.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Shift"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/operators/{id}/flights:
     get:
@@ -1045,13 +777,6 @@ paths:
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/page"
         - $ref: "#/components/parameters/live"
-        - $ref: "#/components/parameters/flightStates"
-        - $ref: "#/components/parameters/flightFlags"
-        - $ref: "#/components/parameters/inCircle"
-        - $ref: "#/components/parameters/inPolygon"
-        - $ref: "#/components/parameters/flyingFrom"
-        - $ref: "#/components/parameters/flyingUntil"
-        - $ref: "#/components/parameters/withVolumes"
         - $ref: "#/components/parameters/limit"
       responses:
         "200": {$ref: "#/components/responses/Flights"}
@@ -1109,7 +834,6 @@ paths:
                 max_priority: {type: integer, minimum: 0}
                 authority: {type: string, description: The id of an authority in the charter.}
                 read_only: {type: boolean, description: "It may change nothing but subscriptions of its own, and is not shown a flight's `pass` or `end_secret`."}
-                crewed: {type: boolean, description: It may feed in the tracks of crewed aircraft.}
                 custody: {type: boolean, description: "It may watch the flights in the provider's custody and, unless it is read-only, declare one off nominal."}
                 expires: {$ref: "#/components/schemas/Time"}
       responses:
@@ -1329,13 +1053,6 @@ components:
     groundElevation: {name: ground_elevation_m, in: query, explode: false, schema: {$ref: "#/components/schemas/GroundElevation"}}
     ground: {name: ground_m, in: query, explode: false, schema: {$ref: "#/components/schemas/Ground"}}
     name: {name: id, in: path, required: true, description: "Any but . and .. will do.", schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
-    flightStates: {name: state, in: query, explode: false, description: Only flights in one of these states., schema: {type: array, items: {$ref: "#/components/schemas/State"}}}
-    flightFlags: {name: flag, in: query, explode: false, description: Only flights with a flag for one of these reasons., schema: {type: array, items: {type: string, enum: [outranked, restriction, hazard, undone, any, none]}}}
-    inCircle: {name: circle, in: query, explode: false, description: "Only flights with a volume in this circle: a longitude, a latitude and a radius in metres.", schema: {type: array, minItems: 3, maxItems: 3, items: {type: number, format: double}}}
-    inPolygon: {name: polygon, in: query, explode: false, description: "Only flights with a volume in this polygon: the longitude and latitude of each corner.", schema: {type: array, minItems: 6, items: {type: number, format: double}}}
-    flyingFrom: {name: start, in: query, description: That volume must end after this., schema: {$ref: "#/components/schemas/Time"}}
-    flyingUntil: {name: end, in: query, description: That volume must start before this., schema: {$ref: "#/components/schemas/Time"}}
-    withVolumes: {name: volumes, in: query, description: "With `false`, each flight's volumes are left out.", schema: {type: boolean}}
     uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
     assurance:
       name: assurance
@@ -1398,7 +1115,6 @@ components:
     basis: {description: "For a write that had a basis or a key: the basis for the next. Keep it as text or in 64 bits.", schema: {type: string}}
     seat: {description: "1 if this node is its provider's seat, and so a trip nearer to the others.", schema: {type: integer}}
     load: {description: "The percentage of the machine's processors in use, if that is 40 or more.", schema: {type: integer}}
-    spare: {description: "Sent by a seat that has much to do: what to add to its load when choosing a node.", schema: {type: integer}}
     etag: {description: "The token, in quotes, for `If-Match`.", schema: {type: string}}
     cursor: {description: "Where the stream starts.", schema: {type: string}}
     retryAfter: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
@@ -1409,7 +1125,7 @@ components:
       required: true
       content:
         application/vnd.airpact.compact:
-          schema: {type: string, format: binary, description: "The volumes and then the other members, as docs/reference/compact.md describes."}
+          schema: {type: string, format: binary, description: "The volumes and then the other members, as docs/compact.md describes."}
         application/json:
           schema: {$ref: "#/components/schemas/Plan"}
     Position:
@@ -1435,7 +1151,7 @@ components:
             additionalProperties: false
             required: [flights]
             properties:
-              flights: {type: array, items: {$ref: "#/components/schemas/ListedFlight"}}
+              flights: {type: array, items: {$ref: "#/components/schemas/Flight"}}
               unnamed:
                 type: array
                 items: {type: string, format: uuid}
@@ -1461,7 +1177,7 @@ components:
               flight: {$ref: "#/components/schemas/Flight"}
     Flight:
       headers: {<<: *headers, ETag: {$ref: "#/components/headers/etag"}}
-      description: The flight. A request that accepts the compact encoding may get that, as docs/reference/compact.md describes.
+      description: The flight. A request that accepts the compact encoding may get that, as docs/compact.md describes.
       content: {application/json: {schema: {$ref: "#/components/schemas/Flight"}}}
     Reservation:
       headers: {<<: *headers, ETag: {$ref: "#/components/headers/etag"}}
@@ -1564,13 +1280,6 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Conformance"}
-    FlownTrack:
-      headers: *headers
-      description: Up to 20,000 reports. A longer track gets 400, and is read in parts.
-      content:
-        application/json: {schema: {$ref: "#/components/schemas/FlownTrack"}}
-        application/geo+json: {schema: {type: object, additionalProperties: true}}
-        text/csv: {schema: {type: string}}
     Empty:
       headers: *headers
       description: Done.
@@ -1590,7 +1299,7 @@ components:
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
         409: not now, or not in this state; only it has `conflicts` and `missed`.
         410: closed. 412, 428: an old token; none. 425: send it again with the answer's `Idempotency-Key` or `Airpact-Basis`.
-        429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`, or `shed` for a routine report in bulk.
+        429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
         503: no majority, `not_certified`, or the request waited too long. 504: `outcome_unknown`, or
         `passes_pending` if a revocation or rotation is in force but old passes may still work. Repeat either.
       content:
@@ -1672,24 +1381,6 @@ components:
             start: {$ref: "#/components/schemas/Time"}
             end: {$ref: "#/components/schemas/Time"}
     Volumes: {type: array, minItems: 1, maxItems: 4000, items: {$ref: "#/components/schemas/Volume"}}
-    DetourRequest:
-      type: object
-      additionalProperties: false
-      description: Asks for a way round for the main route, should no plan be clear within `delay_up_to_s`.
-      required: [extra_m]
-      properties:
-        extra_m: {type: number, format: double, minimum: 0, maximum: 100000, description: "How much longer than the route the detour may be, over the ground."}
-        heights_m: {type: array, minItems: 2, maxItems: 2, items: {type: number, format: double}, description: "The lowest and the highest at which it may cruise, measured as the route's own heights. By default it keeps those."}
-        take: {type: boolean, description: Lets a filing be granted the detour. Otherwise its refusal only offers it.}
-    Detour:
-      type: object
-      additionalProperties: false
-      description: A way round. In a flight it is what was granted, so the aircraft must fly it in place of the route that was sent.
-      required: [route, extra_m, delay_s]
-      properties:
-        route: {$ref: "#/components/schemas/Route"}
-        extra_m: {type: number, format: double, description: How much longer it is over the ground.}
-        delay_s: {type: number, format: double, description: How much later than the route's `depart` it is clear.}
     Route:
       type: object
       additionalProperties: false
@@ -1698,18 +1389,6 @@ components:
         waypoints: {type: array, items: {type: array, minItems: 2, maxItems: 3, items: {type: number, format: double}}, description: "[lng, lat] or [lng, lat, altitude]."}
         file: {type: string, description: "The text of a .plan, .waypoints, KML, GPX, GeoJSON, DJI WPML or Litchi CSV file."}
         file_base64: {type: string, format: byte, description: "Any such file as it was saved, or a KMZ."}
-        via:
-          type: array
-          maxItems: 100
-          description: Waypoints that are put into a file's path, in order. A detour of a file has them.
-          items:
-            type: object
-            additionalProperties: false
-            required: [before, waypoints]
-            properties:
-              before: {type: integer, description: "They are flown before this one of the waypoints and commands that are read from the file, counted from 0."}
-              replaces: {type: integer, description: How many plain waypoints are left out from there on.}
-              waypoints: {type: array, items: {type: array, minItems: 3, maxItems: 3, items: {type: number, format: double}}, description: "[lng, lat, height], measured as the file's waypoint before them."}
         line: {type: string, description: "Which of a file's lines to fly: its name, or its number from 1."}
         aircraft: {type: string, enum: [copter, aeroplane, vtol, timetable], description: "By default the file's, or else any. A timetable is a line that is flown with no halt at a corner."}
         autopilot: {type: string, enum: [ardupilot, px4], description: "By default the file's, or else either."}
@@ -1779,107 +1458,6 @@ components:
         permanent: {type: boolean, description: A restriction lasts until it is lifted. Its last volumes end at 9999-01-01T00:00:00Z.}
         admits: {$ref: "#/components/schemas/Admits"}
     Admits: {type: array, maxItems: 1024, items: {type: string, format: uuid}, description: The reservations that a restriction neither blocks nor flags.}
-    Holding:
-      type: object
-      additionalProperties: false
-      required: [id, kind, provider, priority, state, token, custodian, volumes, from, until, leaf, path]
-      properties:
-        id: {type: string, format: uuid}
-        kind: {type: string, enum: [reservation, restriction, hazard]}
-        provider: {type: string}
-        priority: {type: integer}
-        state: {type: string}
-        token: {type: string}
-        custodian: {type: string}
-        volumes: {$ref: "#/components/schemas/Volumes"}
-        from: {type: string, format: date-time}
-        until: {type: string, format: date-time}
-        leaf: {type: integer}
-        path: {type: array, items: {type: string, format: byte}}
-        authority: {type: string}
-        reason: {type: string}
-        zone: {type: string}
-        admits: {type: array, items: {type: string, format: uuid}}
-    FlownTrack:
-      type: object
-      additionalProperties: false
-      required: [reservation, gaps, conformance, points]
-      properties:
-        reservation: {type: string, format: uuid}
-        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: "Times of over 5 s with no report, between the activation and the end."}
-        unheard: {type: array, items: {type: string}, description: Nodes that could not give all their reports.}
-        conformance: {$ref: "#/components/schemas/FlownConformance"}
-        points: {type: array, items: {$ref: "#/components/schemas/FlownPoint"}}
-    FlownConformance:
-      type: object
-      additionalProperties: false
-      required: [reports, outside, excursions, outside_s]
-      properties:
-        reports: {type: integer}
-        outside: {type: integer, description: The reports that did not conform.}
-        excursions: {type: integer, description: The unbroken runs of those.}
-        outside_s: {type: number, format: double, description: "The time from each of those to the next report, as 5 s at most."}
-    FlownPoint:
-      type: object
-      additionalProperties: false
-      required: [time, point, altitude_m, status, conforming]
-      properties:
-        time: {type: string, format: date-time}
-        point: {$ref: "#/components/schemas/Point"}
-        altitude_m: {type: number, format: double, description: Above the ellipsoid.}
-        status: {type: string, enum: [airborne, ground]}
-        conforming: {type: boolean, description: The answer that the report got.}
-        speed_m_s: {type: number, format: double}
-        track_deg: {type: number, format: double}
-        accuracy_m: {type: number, format: double}
-    Gap:
-      type: object
-      additionalProperties: false
-      required: [from, until]
-      properties: {from: {type: string, format: date-time}, until: {type: string, format: date-time}}
-    Period:
-      type: object
-      additionalProperties: false
-      description: Its holdings carry no proof. `/v1/history` gives that for any one time.
-      required: [from, until, gaps, proved, holdings]
-      properties:
-        from: {type: string, format: date-time}
-        until: {type: string, format: date-time}
-        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: The parts of the period of which the node has no record.}
-        incomplete: {type: array, items: {type: string}, description: Providers some of whose holdings are left out.}
-        proved: {type: boolean, description: The node has a majority's signatures on every minute outside the gaps.}
-        holdings: {type: array, items: {$ref: "#/components/schemas/Holding"}}
-        next: {type: string}
-    Activity:
-      type: object
-      additionalProperties: false
-      required: [from, until, gaps, proved, providers]
-      properties:
-        from: {type: string, format: date-time}
-        until: {type: string, format: date-time}
-        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: The parts of the period of which the node has no record.}
-        incomplete: {type: array, items: {type: string}, description: Providers some of whose holdings are left out.}
-        proved: {type: boolean, description: The node has a majority's signatures on every minute outside the gaps.}
-        providers: {type: array, items: {$ref: "#/components/schemas/ProviderActivity"}}
-    ProviderActivity:
-      type: object
-      additionalProperties: false
-      required: [provider, flights, activated, nonconforming, contingent, active_s, off_nominal_s, priorities]
-      properties:
-        provider: {type: string}
-        flights: {type: integer, description: Its reservations that held sky in the period.}
-        activated: {type: integer, description: Those that may have been in the air.}
-        nonconforming: {type: integer, description: Those that were ever nonconforming.}
-        contingent: {type: integer, description: Those that were ever contingent.}
-        active_s: {type: number, format: double, description: The time for which they may have been in the air.}
-        off_nominal_s: {type: number, format: double, description: The part of it that was nonconforming or contingent.}
-        priorities: {type: array, items: {$ref: "#/components/schemas/PriorityUse"}}
-    PriorityUse:
-      type: object
-      additionalProperties: false
-      description: The flights whose highest priority was this.
-      required: [priority, flights]
-      properties: {priority: {type: integer}, flights: {type: integer}}
     History:
       type: object
       additionalProperties: false
@@ -1889,7 +1467,25 @@ components:
         dropped: {type: array, items: {type: string}, description: Providers whose holdings of that time the node no longer has.}
         proved: {type: boolean, description: A majority of the present charter's providers have signed the proof.}
         next: {type: string}
-        holdings: {type: array, items: {$ref: "#/components/schemas/Holding"}}
+        holdings:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, kind, provider, priority, state, token, custodian, volumes, from, until, leaf, path]
+            properties:
+              id: {type: string, format: uuid}
+              kind: {type: string, enum: [reservation, restriction, hazard]}
+              provider: {type: string}
+              priority: {type: integer}
+              state: {type: string}
+              token: {type: string}
+              custodian: {type: string}
+              volumes: {$ref: "#/components/schemas/Volumes"}
+              from: {type: string, format: date-time}
+              until: {type: string, format: date-time}
+              leaf: {type: integer}
+              path: {type: array, items: {type: string, format: byte}}
         proof:
           type: object
           additionalProperties: false
@@ -1936,7 +1532,7 @@ components:
       type: object
       additionalProperties: false
       required: [id, state, reservation, token, priority, volumes, delay_s, alternative, legs, custodian, outranks, flags, assurance]
-      properties: &flight
+      properties:
         assurance: {$ref: "#/components/schemas/Assurance"}
         id: {type: string}
         state: {$ref: "#/components/schemas/State"}
@@ -1947,99 +1543,25 @@ components:
         delay_s: {type: number, format: double, description: How much later than asked the volumes are.}
         alternative: {type: integer, description: "The plan that was granted: 0 for the main one, 1 for the next, and so on."}
         arrivals: {$ref: "#/components/schemas/Arrivals"}
-        detour: {$ref: "#/components/schemas/Detour"}
-        legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
+        legs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, start, end]
+            properties:
+              region: {type: string}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
         custodian: {type: string}
         handoff_overdue: {type: string, description: The provider that should have taken custody and has not.}
         outranks: {type: array, items: {type: string, format: uuid}}
         flags: {$ref: "#/components/schemas/Flags"}
-        way_out: {$ref: "#/components/schemas/WayOut"}
-        priority_reason: {type: string}
         details: {type: object, additionalProperties: true}
         details_missing: {type: boolean, description: This plan's request was never acknowledged. Repeating it saves the details.}
         unrecorded: {type: boolean, description: "It closed between a backup and the loss of the provider's book. Its plan and details are as of that backup, and unless its timeline shows how it closed, its state is a guess."}
         pass: {type: string, description: A bearer token that names only the reservation.}
         end_secret: {type: string, description: Ends the flight at any provider. Reveal it only for that.}
-    Leg:
-      type: object
-      additionalProperties: false
-      required: [region, start, end]
-      properties:
-        region: {type: string}
-        start: {$ref: "#/components/schemas/Time"}
-        end: {$ref: "#/components/schemas/Time"}
-    ListedFlight:
-      type: object
-      additionalProperties: false
-      description: A flight in a list, which may leave out its volumes.
-      required: [id, state, reservation, token, priority, delay_s, alternative, legs, custodian, outranks, flags, assurance]
-      properties: *flight
-    Mission:
-      type: object
-      additionalProperties: false
-      description: |
-        The route that a flight has been granted, with its choice of heights, its detour and its departure. Filing `route` gives a plan inside
-        the granted one. For `plan` and `waypoints` it has that file, and the margins that are left. `fence` holds all of the flight's volumes.
-      required: [id, state, token, flags, assurance, depart, arrivals, route, fence]
-      properties:
-        id: {type: string}
-        state: {$ref: "#/components/schemas/State"}
-        token: {type: string}
-        flags: {$ref: "#/components/schemas/Flags"}
-        assurance: {$ref: "#/components/schemas/Assurance"}
-        depart: {$ref: "#/components/schemas/Time"}
-        arrivals: {$ref: "#/components/schemas/Arrivals"}
-        route: {$ref: "#/components/schemas/Route"}
-        fence: {$ref: "#/components/schemas/Volume"}
-        file_name: {type: string}
-        file: {type: string}
-        file_base64: {type: string, format: byte, description: "In place of `file`, for one that is not UTF-8."}
-    ShiftRequest:
-      type: object
-      additionalProperties: false
-      description: The set is the live flights that meet all that is given of `flights`, `area`, `start` and `end`. Give at least one, and either `by_s` or `cancel`.
-      properties:
-        flights: {type: array, maxItems: 5000, items: {type: string}}
-        area: {$ref: "#/components/schemas/Area"}
-        start: {$ref: "#/components/schemas/Time"}
-        end: {$ref: "#/components/schemas/Time"}
-        by_s: {type: number, format: double, minimum: -2678400, maximum: 2678400, description: A negative number brings the flights forward.}
-        cancel: {type: boolean}
-    Shift:
-      type: object
-      additionalProperties: false
-      required: [id, assurance, done, kept]
-      properties:
-        id: {type: string}
-        assurance: {$ref: "#/components/schemas/Assurance"}
-        done: {type: array, items: {$ref: "#/components/schemas/ShiftedFlight"}}
-        kept: {type: array, items: {$ref: "#/components/schemas/KeptFlight"}}
-        unnamed:
-          type: array
-          items: {type: string, format: uuid}
-          description: The reservations of flights in the area and period whose names the book has lost. They may be yours, and were left alone.
-    ShiftedFlight:
-      type: object
-      additionalProperties: false
-      description: A flight that was moved or cancelled.
-      required: [id, reservation, replaced, token, start, delay_s]
-      properties:
-        id: {type: string}
-        reservation: {type: string, format: uuid}
-        replaced: {type: string, description: The token that it had.}
-        token: {type: string}
-        start: {$ref: "#/components/schemas/Time"}
-        delay_s: {type: number, format: double, description: How much later its plan is than its own request asked.}
-    KeptFlight:
-      type: object
-      additionalProperties: false
-      description: A flight that the shift left as it was.
-      required: [id, error]
-      properties:
-        id: {type: string}
-        error: {$ref: "#/components/schemas/Problem"}
-        blocked_by: {type: string, format: uuid, description: "A reservation, restriction or hazard in its way."}
-        behind: {type: string, description: "That reservation's flight, if it is the caller's."}
     Position:
       type: object
       additionalProperties: false
@@ -2085,10 +1607,8 @@ components:
               volumes: {$ref: "#/components/schemas/Volumes"}
               route: {$ref: "#/components/schemas/Route"}
         priority: {type: integer, minimum: 0}
-        priority_reason: {type: string, description: "Why the flight needs its priority, in up to 500 bytes. It is kept as `details` are."}
         details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them."}
         delay_up_to_s: {type: number, format: double, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
-        detour: {$ref: "#/components/schemas/DetourRequest"}
         page: {type: string, description: The same as the parameter.}
     Declaration:
       type: object
@@ -2122,15 +1642,6 @@ components:
       required: [flight, point, altitude_m, time]
       properties:
         flight: {type: string}
-        <<: *position
-    PassReport:
-      type: object
-      additionalProperties: false
-      description: A position of any provider's flight, with that flight's pass.
-      required: [reservation, pass, point, altitude_m, time]
-      properties:
-        reservation: {type: string}
-        pass: {type: string}
         <<: *position
     ReportResult:
       type: object
@@ -2169,69 +1680,12 @@ components:
               start: {$ref: "#/components/schemas/Time"}
               end: {$ref: "#/components/schemas/Time"}
         reservation: {type: string, format: uuid, description: "The id that the plan has or would have, by which a restriction can admit it. A dry run has it with `flight`."}
-        closed_regions: {type: array, items: {type: string}, description: Regions whose terms or pads refuse the plan.}
-        closed_pads: {type: array, items: {type: string, format: uuid}, description: "Those pads, with at most one for each volume."}
+        closed_regions: {type: array, items: {type: string}, description: Regions whose terms refuse the plan.}
         earliest_delay_s: {type: number, format: double, description: "The least delay that would clear the plan, if one was found."}
         clear_higher_m: {type: number, format: double, description: "How much higher the main route could cruise to be clear with no delay, if that was found. Plain volumes get none."}
         clear_lower_m: {type: number, format: double, description: "The same, lower. The ground is not looked at."}
-        detour: {$ref: "#/components/schemas/Detour"}
         alternative: {type: integer, description: The plan that a dry run would be granted.}
         next: {type: string}
-    PadRequest:
-      type: object
-      additionalProperties: false
-      description: A cylinder of up to 50 m in radius and 60 m in height, in the provider's region. Every provider sees it.
-      required: [circle, floor_m, ceiling_m]
-      properties:
-        circle: {$ref: "#/components/schemas/Circle"}
-        floor_m: {type: number, format: double}
-        ceiling_m: {type: number, format: double}
-        guests: {type: array, maxItems: 32, items: {type: string}, description: The other providers that may use it.}
-        group: {type: integer, minimum: 0, description: "Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it."}
-        above: {$ref: "#/components/schemas/Above"}
-        geoid_m: {$ref: "#/components/schemas/Geoid"}
-        takeoff_elevation_m: {$ref: "#/components/schemas/TakeoffElevation"}
-        ground_elevation_m: {$ref: "#/components/schemas/GroundElevation"}
-        ground_m: {$ref: "#/components/schemas/Ground"}
-    Pad:
-      type: object
-      additionalProperties: false
-      description: Others' plans of priority 0 stay out of it. Its heights are above the ellipsoid.
-      required: [id, provider, circle, floor_m, ceiling_m]
-      properties:
-        id: {type: string, format: uuid}
-        provider: {type: string}
-        circle: {$ref: "#/components/schemas/Circle"}
-        floor_m: {type: number, format: double}
-        ceiling_m: {type: number, format: double}
-        guests: {type: array, maxItems: 32, items: {type: string}, description: The other providers that may use it.}
-        group: {type: integer, minimum: 0, description: "Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it."}
-        assurance: {$ref: "#/components/schemas/Assurance"}
-    PadList:
-      type: object
-      additionalProperties: false
-      required: [pads]
-      properties:
-        pads: {type: array, items: {$ref: "#/components/schemas/Pad"}}
-    PadGroups: {type: array, maxItems: 64, items: {type: integer, minimum: 1}, description: "The groups of the provider's pads that the operator may use. They stay unless they are given."}
-    Outranking:
-      type: object
-      additionalProperties: false
-      required: [by, of, plans, flights, pads, latest, latest_time]
-      properties:
-        by: {type: string, description: The provider whose plans did it.}
-        of: {type: string, description: The provider that was outranked.}
-        plans: {type: integer, description: Filings and changes that outranked something new.}
-        flights: {type: integer, description: The reservations that they outranked.}
-        pads: {type: integer, description: The pads that they entered.}
-        latest: {type: string, format: uuid, description: The reservation that did it last.}
-        latest_time: {$ref: "#/components/schemas/Time"}
-    OutrankingList:
-      type: object
-      additionalProperties: false
-      required: [outrankings]
-      properties:
-        outrankings: {type: array, items: {$ref: "#/components/schemas/Outranking"}}
     Terms:
       type: object
       additionalProperties: false
@@ -2248,7 +1702,7 @@ components:
             properties:
               start: {$ref: "#/components/schemas/Time"}
               end: {$ref: "#/components/schemas/Time"}
-              below_priority: {type: integer, description: Inbound flights under both this and the charter's emergency priority are refused.}
+              below_priority: {type: integer, description: Inbound flights under this priority are refused.}
     Subscription:
       type: object
       additionalProperties: false
@@ -2292,79 +1746,6 @@ components:
         custodian: {type: string}
         handoff_overdue: {type: string}
         flags: {$ref: "#/components/schemas/Flags"}
-        way_out: {$ref: "#/components/schemas/WayOut"}
-    WayOut:
-      type: object
-      additionalProperties: false
-      description: How a drone that a flag has caught leaves or lands, clear of other flights.
-      required: [kind, taken, waypoints, hover_s, speed_m_s, distance_m]
-      properties:
-        kind: {type: string, enum: [exit, landing]}
-        taken: {type: boolean, description: "It is the flight's plan. Otherwise it is an offer, and nothing is reserved for it."}
-        waypoints:
-          type: array
-          description: "Each is [lng, lat, altitude above the ellipsoid], and the first is where the drone was. After the last, an exit hovers and a landing comes straight down."
-          items: {type: array, minItems: 3, maxItems: 3, items: {type: number, format: double}}
-        hover_s: {type: number, format: double}
-        speed_m_s: {type: number, format: double}
-        distance_m: {type: number, format: double}
-    Track:
-      type: object
-      additionalProperties: false
-      required: [id, point, altitude_m, time]
-      properties:
-        id: {type: string, description: "The feed's own name for the aircraft, which reaches no rival."}
-        point: {$ref: "#/components/schemas/Point"}
-        altitude_m: {type: number, format: double}
-        time: {$ref: "#/components/schemas/Time"}
-        status: {type: string, enum: [airborne, ground]}
-        above: {$ref: "#/components/schemas/Above"}
-        geoid_m: {$ref: "#/components/schemas/Geoid"}
-        speed_m_s: {type: number, format: double, minimum: 0, maximum: 1000, description: Speed over the ground.}
-        track_deg: {type: number, format: double, minimum: 0, maximum: 360, description: Clockwise from true north.}
-        climb_m_s: {type: number, format: double, minimum: -1000, maximum: 1000}
-        accuracy_m: {type: number, format: double, minimum: 0, maximum: 20000, description: Up to 500 of it counts.}
-        vertical_accuracy_m: {type: number, format: double, minimum: 0, maximum: 20000, description: Up to 300 of it counts.}
-    TrackResult:
-      type: object
-      additionalProperties: false
-      required: [outcome]
-      properties:
-        outcome:
-          type: string
-          enum: [published, covered, ignored, failed]
-          description: "`covered` is still inside its last envelope. `ignored` is on the ground, over 15 s old, or no newer than the track that made its envelope."
-        restriction: {type: string, format: uuid, description: "The envelope that holds it, or for which it was ignored."}
-        error:
-          type: object
-          required: [code, message]
-          properties: {code: {type: string}, message: {type: string}, field: {type: string}}
-    ExitRequest:
-      type: object
-      additionalProperties: false
-      properties:
-        kind: {type: string, enum: [exit, landing], description: "By default the quickest exit, or a landing if no exit is clear."}
-        speed_m_s: {type: number, format: double, minimum: 1, maximum: 100, description: "By default that of the flight's route, or 10."}
-        climb_m_s: {type: number, format: double, minimum: 0.5, maximum: 30, description: "Up and down. By default that of the flight's route, or 3."}
-        dry_run: {type: boolean, description: Only return the offer.}
-    InsideList:
-      type: object
-      additionalProperties: false
-      required: [inside]
-      properties:
-        inside: {type: array, items: {$ref: "#/components/schemas/Inside"}}
-    Inside:
-      type: object
-      additionalProperties: false
-      required: [reservation, provider, priority, state, status]
-      properties:
-        reservation: {type: string, format: uuid}
-        provider: {type: string}
-        priority: {type: integer}
-        state: {$ref: "#/components/schemas/State"}
-        status: {type: string, enum: [caught, leaving, admitted], description: "`leaving` has been granted an exit or a landing."}
-        until: {type: string, format: date-time, description: When its plan last overlaps the restriction. It is left out if only its hazard does.}
-        seen: {$ref: "#/components/schemas/Position"}
     WebhookRequest:
       type: object
       additionalProperties: false
@@ -2442,7 +1823,6 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         chosen: {description: Those of the limits that the provider has set., allOf: [$ref: "#/components/schemas/Limits"]}
         suspended: {type: boolean}
-        pad_groups: {$ref: "#/components/schemas/PadGroups"}
         usage:
           type: object
           additionalProperties: false
@@ -2459,7 +1839,6 @@ components:
         authority: {type: string}
         read_only: {type: boolean}
         custody: {type: boolean}
-        crewed: {type: boolean}
         expires: {$ref: "#/components/schemas/Time"}
         issued: {$ref: "#/components/schemas/Time"}
         token: {type: string}
@@ -2499,7 +1878,6 @@ components:
         provider: {type: string}
         ready: {type: boolean}
         voter: {type: boolean, description: Of the index.}
-        observer: {type: boolean, description: "It is an observer, which has no provider, leader or book."}
         leader: {type: string, description: The index's leading node.}
         pool: {type: string}
         version: {type: string}

@@ -8,7 +8,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -71,7 +69,7 @@ func (c *Call) settleRefusal(ctx context.Context, err error) error {
 	if err == nil || c.route.Fence == nil {
 		return err
 	}
-	if e := Problem(err); e.Status != http.StatusForbidden || !slices.Contains([]string{"over_quota", "suspended", "pad_closed"}, e.Code) {
+	if e := Problem(err); e.Status != http.StatusForbidden || e.Code != "over_quota" && e.Code != "suspended" {
 		return err
 	}
 	if c.route.Lasting { // Its first deadline may have passed.
@@ -140,8 +138,15 @@ func (c *Call) isKeyed() bool {
 }
 
 func (c *Call) statesBasis() bool {
-	stated := len(c.Request.Header[client.BasisHeader]) > 0
-	return stated && (!c.route.Basisless || IsRelayed(c.Request.Context()))
+	switch stated := c.Request.Header[client.BasisHeader]; {
+	case len(stated) == 0:
+		return false
+	case c.route.Basisless:
+		return IsRelayed(c.Request.Context())
+	case c.route.ZeroIsPlain && stated[0] == "0":
+		return c.Request.Header.Get(client.CallHeader) != ""
+	}
+	return true
 }
 
 // keyOfParts reads the three headers of a client that keeps a basis from one call to the next.
@@ -150,10 +155,10 @@ func keyOfParts(header http.Header) (callKey, error) {
 	if err != nil {
 		return callKey{}, invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
 	}
-	key := callKey{name: header.Get(client.CallHeader), basis: branch.Basis(basis)}
+	key := callKey{name: header.Get(client.CallHeader), basis: attempts.Basis(basis)}
 	if repeats := header[client.RepeatsHeader]; len(repeats) > 0 {
 		first, err := strconv.ParseUint(repeats[0], 10, 64)
-		if key.first = branch.Basis(first); err != nil || key.name == "" {
+		if key.first = attempts.Basis(first); err != nil || key.name == "" {
 			return key, invalid(client.RepeatsHeader, "must be the basis of an earlier try, and goes with "+client.CallHeader)
 		}
 	}

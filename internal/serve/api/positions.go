@@ -3,7 +3,6 @@ package api
 // This file serves a drone in the air: its reports, with a credential or a pass, and its operator's declarations.
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
@@ -25,8 +24,9 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 		if c.Request.ContentLength > passBodyBytes {
 			return Fail(http.StatusRequestEntityTooLarge, "too_large", "body: is over the limit of %d bytes", passBodyBytes)
 		}
+		// Only its home knows a drone's operator, so each provider's drones have one share of the node.
 		if owner, good := c.server.provider.PassOwner(id, c.Bearer()); good {
-			if err := c.Enter(passesOf(owner), false); err != nil {
+			if err := c.Enter(admission.Caller{Name: "passes of " + owner}, false); err != nil {
 				return err
 			}
 		}
@@ -35,11 +35,6 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 }
 
 const passBodyBytes = 4 << 10
-
-// passesOf is whom a pass counts against. Only its home knows a drone's operator, so each provider's drones have one share of the node.
-func passesOf(owner string) admission.Caller { return admission.Caller{Name: "passes of " + owner} }
-
-var errGiveBackWithPass = invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
 
 func resultOf(tracking provider.Tracking) *client.PositionResult {
 	e := tracking.Entry
@@ -56,13 +51,6 @@ func (c *Call) answerPosition(at provider.Position, err error) error {
 func (s *Server) reportPosition(ctx context.Context, c *Call) error {
 	var in positionInput
 	if err := c.Decode(&in); err != nil {
-		return cmp.Or(c.Classify(true), err)
-	}
-	if routine, ok := c.asRoutine(c.id(), &in); ok {
-		if answered, err := c.answerRoutine(ctx, routine); answered {
-			return err
-		}
-	} else if err := c.Classify(true); err != nil {
 		return err
 	}
 	result, err := c.takeReport(provider.Unconfirmed(ctx, c.confirm), c.id(), &in)
@@ -70,28 +58,6 @@ func (s *Server) reportPosition(ctx context.Context, c *Call) error {
 		return err
 	}
 	return c.JSON(http.StatusOK, result)
-}
-
-// asRoutine reports whether a position of one of the caller's flights seems to change nothing.
-func (c *Call) asRoutine(flight string, in *positionInput) (provider.Routine, bool) {
-	at, err := in.position(c.server.config.Terrain)
-	if err != nil || in.GiveBack {
-		return provider.Routine{}, false
-	}
-	return provider.AsRoutine(c.server.provider, c.Caller, flight, at)
-}
-
-// answerRoutine answers a call of one report, unless a fresh copy of its flight shows that it is not routine.
-func (c *Call) answerRoutine(ctx context.Context, routine provider.Routine) (answered bool, _ error) {
-	for _, step := range [...]func() error{c.ticket.ClassifyRoutine, func() error { return routine.AwaitFresh(ctx) }, c.confirm} {
-		if err := step(); err != nil {
-			return true, err
-		}
-	}
-	if tracking, ok := routine.Answer(); ok {
-		return true, c.JSON(http.StatusOK, resultOf(tracking))
-	}
-	return false, nil
 }
 
 // takeReport takes a position of one of the caller's flights.
@@ -121,7 +87,7 @@ func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error
 		return err
 	}
 	if in.GiveBack {
-		return errGiveBackWithPass
+		return invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
 	}
 	tracking, err := s.provider.ReportWithPass(ctx, id, c.Bearer(), at)
 	if err != nil {

@@ -141,7 +141,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 		return provider.ErrTooLong
 	}
 	if first {
-		page.cursor = c.cursorAfter(found.Position)
+		page.cursor = s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position)
 	}
 	if c.view == nil && c.namesCompact("Accept") {
 		c.beginCompact()
@@ -160,7 +160,7 @@ func isCostly(area *geo.Plan) bool {
 // has been acknowledged. The second always does for the first, but takes a round of the pool.
 func (s *Server) catchUp(ctx context.Context, atLeast string) error {
 	if atLeast == "" {
-		return s.fresh(ctx)
+		return s.provider.Fresh(ctx)
 	}
 	cursor, err := feed.ParseCursor(atLeast)
 	if err != nil {
@@ -170,10 +170,10 @@ func (s *Server) catchUp(ctx context.Context, atLeast string) error {
 }
 
 func (s *Server) reach(ctx context.Context, cursor feed.Cursor) error {
-	if s.config.observer == nil && s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor) {
+	if s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor) {
 		return nil
 	}
-	return s.fresh(ctx)
+	return s.provider.Fresh(ctx)
 }
 
 // nextPage returns what asks for the page after found, or "".

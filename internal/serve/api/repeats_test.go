@@ -70,8 +70,6 @@ func eachReversal(t *testing.T, transport http.RoundTripper) {
 		"a lift":          {before: []try{restrict}, call: unrestrict, reverse: restrict},
 		"a second lift":   {before: []try{restrict, unrestrict}, call: unrestrict, reverse: restrict},
 		"an admission":    {before: []try{restrict}, call: admit, reverse: unadmit},
-		"a pad":           {call: registerPad, reverse: removePad},
-		"a pad's removal": {call: removePad, reverse: registerPad},
 		"terms":           {call: closeRegion(1), reverse: closeRegion(50)},
 		"an import":       {call: importZones(3), reverse: importZones(3, 4)},
 		"a reinstatement": {call: suspend(false), reverse: suspend(true)},

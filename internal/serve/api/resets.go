@@ -8,12 +8,7 @@ package api
 import "net/http"
 
 // resets counts the times that either log has emptied a machine which had served.
-func (s *Server) resets() int {
-	if s.config.observer != nil {
-		return s.config.IndexLog.Resets()
-	}
-	return s.config.IndexLog.Resets() + s.config.BookLog.Resets()
-}
+func (s *Server) resets() int { return s.config.IndexLog.Resets() + s.config.BookLog.Resets() }
 
 // outlasted returns the error to answer with, if a machine has been emptied since the call began.
 func (c *Call) outlasted(resets int) error {

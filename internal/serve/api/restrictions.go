@@ -5,7 +5,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -220,8 +219,6 @@ func (c *Call) receiveGeozones(upload *book.Scratch) (read func() (*geozone.File
 		if err != nil {
 			return nil, invalid("file", err.Error())
 		}
-		sum := sha256.Sum256(content)
-		file.Digest = binary.BigEndian.Uint64(sum[:])
 		return file, nil
 	}, nil
 }

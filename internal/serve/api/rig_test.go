@@ -24,7 +24,6 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/feed"
-	"github.com/airpact/airpact/internal/provider/flown"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -109,7 +108,6 @@ func serve(t testing.TB, pool *providertest.Pool, name string, edits ...func(*Co
 
 	config := Config{
 		Node: name, Provider: n.Provider, Index: n.Index, Feed: events, Book: n.Book, IndexLog: n.IndexLog, BookLog: n.BookLog, Logger: logger,
-		Flown: flown.New(flown.Config{Provider: n.ID(), Node: name, Dir: t.TempDir(), Index: n.Index, Network: noSiblings{}, Logger: logger}),
 	}
 	for _, edit := range edits {
 		edit(&config)

@@ -20,7 +20,6 @@ var routeLists = json.WithUnmarshalers(json.JoinUnmarshalers(
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[]float64) error { return readNumbers(in, list, route.MaxStops+1) }),
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[][]float64) error { return readList(in, list, route.MaxMoves) }),
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[]client.Stop) error { return readList(in, list, route.MaxStops) }),
-	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[]client.Via) error { return readList(in, list, route.MaxVias) }),
 	json.UnmarshalFromFunc(readStop),
 ))
 
@@ -77,9 +76,6 @@ func (c *Call) flyRoute(in *routeInput) ([]route.Flight, error) {
 		return nil, invalid("route", isMissing)
 	}
 	if err := c.Costly(); err != nil {
-		return nil, err
-	}
-	if err := (*route.Request)(in).TakeNote(); err != nil {
 		return nil, err
 	}
 	return route.Fly((*route.Request)(in), c.server.config.Terrain)

@@ -31,7 +31,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,15 +39,12 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/provider/feed"
-	"github.com/airpact/airpact/internal/provider/flown"
 	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/provider/restrictions"
-	"github.com/airpact/airpact/internal/provider/shifts"
-	"github.com/airpact/airpact/internal/provider/wayout"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -66,7 +62,7 @@ const (
 
 // Log is a replicated log, as the API reads it.
 type Log interface {
-	branch.Log
+	attempts.Branches
 	Barrier(ctx context.Context) error
 	Available() error
 	Status() replica.Status
@@ -88,14 +84,11 @@ type Config struct {
 	Book              *book.Book
 	Receipts          *receipt.Service
 	History           *history.History
-	Flown             *flown.Keeper
 	IndexLog, BookLog Log
 	// Terrain is the provider's elevation tiles. It may be nil.
 	Terrain *heights.Terrain
 	// Load says how busy the machine is, in percent. It may be nil.
 	Load func() int
-	// Spare says how much callers should add to that if this node is the seat, or 0 if they may prefer it. It may be nil.
-	Spare func() int
 	// Collecting says whether garbage is being collected. It may be nil.
 	Collecting func() bool
 	// Registry is served at /metrics, with the process's and the API's own metrics added.
@@ -103,13 +96,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Tracer gets a span for each request. It is nil if there is no collector.
 	Tracer trace.Tracer
-	// IdleTimeout, if set, replaces idleWait.
-	IdleTimeout time.Duration
 	// LastSync says how long the latest sync of this node's disk took. It may be nil.
 	LastSync func() time.Duration
-
-	// observer is set by ForObserver. There is then no Provider, Feed, Book, Receipts or BookLog.
-	observer *Observer
 }
 
 // Server is one node's HTTP handler.
@@ -117,8 +105,6 @@ type Server struct {
 	config    Config
 	provider  *provider.Provider
 	desk      *restrictions.Desk
-	guide     *wayout.Guide
-	shifts    *shifts.Desk
 	mux       *http.ServeMux
 	scheduler *admission.Scheduler
 	// strangers is for calls that have shown no credential.
@@ -128,8 +114,6 @@ type Server struct {
 	deadlines deadlines
 	metrics   metrics
 	stories   stories
-	// readingPages is held while a period of history is read.
-	readingPages sync.Mutex
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -158,6 +142,8 @@ type Route struct {
 	// Class is Read only for a route that changes nothing, which read-only credentials may call.
 	// Only a route of another class can propose a command.
 	Class Class
+	// ZeroIsPlain takes a basis of 0 in a call with no name as no basis. Clients of v0.4.0 send that, and do not try again.
+	ZeroIsPlain bool
 	// Fence is set on a write that an operator's limits or its suspension can refuse. It ends earlier tries of the request.
 	Fence Handler
 	// Basisless marks a write whose protocol has no header for a basis. Only a node that relays it states one.
@@ -205,13 +191,11 @@ func New(config Config) *Server {
 	}
 	if config.Provider != nil { // A server may carry only the routes of other packages.
 		s.desk = restrictions.New(config.Provider)
-		s.guide = &wayout.Guide{Flights: config.Provider, Drones: provider.DronesOf(config.Provider), Index: config.Index, Terrain: config.Terrain}
-		s.shifts = shifts.New(config.Provider, config.Book)
 	}
 	s.scheduler.SpareDuring(config.Collecting)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics, s.stories = s.newMetrics(), newStories()
-	for pattern, route := range s.served() {
+	for pattern, route := range s.routes() {
 		s.Handle(pattern, route)
 	}
 	for _, path := range []string{"/healthz", "/readyz"} { // HAProxy checks health with OPTIONS.
@@ -320,9 +304,6 @@ func (c *Call) confirm() error {
 func (c *Call) admit(ctx context.Context) error {
 	if c.Bearer() == "" && !c.route.Restores {
 		return errNoCredential
-	}
-	if c.server.config.observer != nil {
-		return c.admitAtObserver()
 	}
 	if err := c.authenticate(ctx); err != nil {
 		return cmp.Or(c.refuseClosed(), err) // A closed book lacks credentials that its restore will bring back.

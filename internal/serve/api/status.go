@@ -11,9 +11,6 @@ import (
 
 // Status is the node's account of itself.
 func (s *Server) Status() client.Status {
-	if s.config.observer != nil {
-		return s.observerStatus()
-	}
 	log := s.config.IndexLog.Status()
 	index, book := logStatus(log), logStatus(s.config.BookLog.Status())
 	if message := s.config.Index.TimeAlarm(); message != "" {
@@ -68,9 +65,7 @@ func logStatus(s replica.Status) client.LogStatus {
 
 func (s *Server) getStatus(ctx context.Context, c *Call) error {
 	status := s.FullStatus()
-	if !status.Observer {
-		status.Events = s.events(ctx, c)
-	}
+	status.Events = s.events(ctx, c)
 	return c.JSON(http.StatusOK, status)
 }
 

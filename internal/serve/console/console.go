@@ -106,10 +106,10 @@ func (c *console) health(_ context.Context, call *api.Call) error {
 }
 
 type member struct {
-	ID       string         `json:"id"`
-	Name     string         `json:"name"`
-	Polygons [][][2]float64 `json:"polygons,omitempty"`
-	Volumes  int64          `json:"volumes"`
+	ID      string       `json:"id"`
+	Name    string       `json:"name"`
+	Region  [][2]float64 `json:"region"`
+	Volumes int64        `json:"volumes"`
 }
 
 // session says who the caller is, what needs its attention, and who is in the pool.
@@ -117,13 +117,11 @@ type member struct {
 func (c *console) session(_ context.Context, call *api.Call) error {
 	var members []member
 	for _, p := range c.Index.Charter().Providers {
-		members = append(members, member{p.ID, p.Name, p.Polygons(), c.Index.Usage(p.ID).Volumes})
+		members = append(members, member{p.ID, p.Name, p.Region, c.Index.Usage(p.ID).Volumes})
 	}
 	who := call.Caller
 	return call.JSON(http.StatusOK, struct {
 		Operator    string   `json:"operator"`
-		Authority   string   `json:"authority"`
-		IsProvider  bool     `json:"is_provider"`
 		Custody     bool     `json:"custody"`
 		ReadOnly    bool     `json:"read_only"`
 		MaxPriority int      `json:"max_priority"`
@@ -131,7 +129,7 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
 		Streets     *Streets `json:"streets,omitempty"`
-	}{who.Operator, who.Authority, who.Provider, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets.shown()})
+	}{who.Operator, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets.shown()})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".
@@ -167,7 +165,7 @@ func (c *console) sky(ctx context.Context, call *api.Call) error {
 	if err != nil {
 		return err
 	}
-	drawn := draw(entries, c.Index.Charter(), c.Index.Regions, &v)
+	drawn := draw(entries, c.Index.Charter(), c.Index.Regions(), &v)
 	drawn.Record = record
 	return call.JSON(http.StatusOK, drawn)
 }

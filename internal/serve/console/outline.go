@@ -56,7 +56,6 @@ func (p *painter) outline(list []placed) {
 			p.Rough++
 		}
 		s := shape{Provider: v.provider, Kind: v.entry.Kind.String(), Flying: v.entry.State.Flying(), RadiusM: volume.RadiusM}
-		s.Crewed = v.entry.Authority == index.Crewed
 		for _, at := range volume.Polygon {
 			s.Points = append(s.Points, math.Round(at.Lng*1e7)/1e7, math.Round(at.Lat*1e7)/1e7)
 		}

@@ -100,8 +100,6 @@ type picture struct {
 	ReservationsBy []int `json:"reservations_by"`
 	Restrictions   int   `json:"restrictions"`
 	Hazards        int   `json:"hazards"`
-	// Crewed counts the envelopes of crewed aircraft, which Restrictions leaves out.
-	Crewed int `json:"crewed"`
 	// Volumes counts those of every kind. Dotted of them are in Cells
 	// alone, and Rough are in Shapes with only some of their vertices.
 	Volumes int     `json:"volumes"`
@@ -121,7 +119,6 @@ type shape struct {
 	Provider int    `json:"provider"`
 	Kind     string `json:"kind"`
 	Flying   bool   `json:"flying,omitzero"`
-	Crewed   bool   `json:"crewed,omitzero"`
 	// Points are longitudes and latitudes in turn: a polygon, or a circle's centre.
 	Points  []float64 `json:"points"`
 	RadiusM float64   `json:"radius_m,omitzero"`
@@ -156,7 +153,7 @@ type painter struct {
 	tracked []*index.Entry
 }
 
-func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions func(owner string) *geo.Regions, v *view) *picture {
+func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions *geo.Regions, v *view) *picture {
 	p := &painter{view: v, from: v.FromMS * 1000, until: v.UntilMS * 1000}
 	p.box = geo.Box{
 		West: uint32(int64(v.West * stepsPerDegree)), Width: uint32(min((v.East-v.West)*stepsPerDegree, math.MaxUint32)),
@@ -209,13 +206,11 @@ func (p *painter) addEntry(e *index.Entry) {
 	if p.Volumes == before {
 		return
 	}
-	switch {
-	case e.Kind == index.Reservation:
+	switch e.Kind {
+	case index.Reservation:
 		p.ReservationsBy[provider]++
-	case e.Kind == index.Hazard:
+	case index.Hazard:
 		p.Hazards++
-	case e.Authority == index.Crewed:
-		p.Crewed++
 	default:
 		p.Restrictions++
 	}
@@ -263,7 +258,7 @@ func (p *painter) addDot(v placed) {
 }
 
 // addTracks adds all tracks and handoffs or, where they would only be clutter, none.
-func (p *painter) addTracks(regions func(owner string) *geo.Regions) {
+func (p *painter) addTracks(regions *geo.Regions) {
 	points := 0
 	for _, e := range p.tracked {
 		points += e.Plan.Len()
@@ -280,7 +275,7 @@ func (p *painter) addTracks(regions func(owner string) *geo.Regions) {
 			}
 		}
 		p.Tracks = append(p.Tracks, t)
-		p.addHandoffs(e, regions(e.Owner).Legs(e.Plan))
+		p.addHandoffs(e, regions.Legs(e.Plan))
 	}
 }
 

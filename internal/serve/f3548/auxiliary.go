@@ -24,14 +24,10 @@ func (c *call) answerStatus(st *registry.Status) error {
 
 func (c *call) uss() (string, error) {
 	name := c.Request.PathValue("uss")
-	return name, checkName("uss_id", name)
-}
-
-func checkName(field, name string) error {
 	if len(name) > registry.MaxNameBytes || strings.ToValidUTF8(name, "") != name {
-		return invalid(field, fmt.Sprintf("must be text of at most %d bytes", registry.MaxNameBytes))
+		return "", invalid("uss_id", fmt.Sprintf("must be text of at most %d bytes", registry.MaxNameBytes))
 	}
-	return nil
+	return name, nil
 }
 
 func (s *Server) getAvailability(ctx context.Context, c *call) error {

@@ -192,10 +192,6 @@ func readArea(field string, in *volume4D, tooLarge int) (*geo.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newArea(field, v, tooLarge)
-}
-
-func newArea(field string, v geo.Volume, tooLarge int) (*geo.Plan, error) {
 	if v.Start == v.End {
 		v.End++
 	}

@@ -63,7 +63,7 @@ func (s *Server) view(caller *token.Caller) *view {
 		v.nativeManager = pact.Standard.Senders[caller.Provider]
 	}
 	if n, _ := pact.Node(s.Node); n != nil {
-		v.nodeURL = cmp.Or(s.PublicURL, n.URL)
+		v.nodeURL = n.URL
 	}
 	return v
 }
@@ -184,12 +184,7 @@ func appendNoticeTail(dst []byte, n tally.Notice) []byte {
 }
 
 func appendSubscriber(dst []byte, group []tally.Notice) []byte {
-	return appendGroup(dst, "uss_base_url", group)
-}
-
-func appendGroup(dst []byte, urlName string, group []tally.Notice) []byte {
-	dst = append(api.AppendString(append(dst, '{'), urlName), ':')
-	dst = api.AppendString(dst, group[0].URL)
+	dst = api.AppendString(append(dst, `{"uss_base_url":`...), group[0].URL)
 	return append(appendList(append(dst, `,"subscriptions":`...), group, appendNotice), '}')
 }
 

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +19,6 @@ import (
 
 	native "github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/branch"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/serve/api"
@@ -38,9 +36,6 @@ const (
 // A node sends greeting once it has taken a connection, so that one which is stopping
 // turns a write away before it has been sent. The dial then fails with errNotTaken.
 var greeting, errNotTaken = []byte{1}, errors.New("the node takes no relayed writes")
-
-// relayed has the paths under which writes are relayed: F3548's, and those of Remote ID's two versions.
-var relayed = []string{"/dss/v1/", "/rid/v2/dss/", "/v1/dss/"}
 
 // relay carries a write to a node of its manager's own provider, as HTTP/2 over
 // the mesh. Only that provider's signature can change its entries, so no rival's
@@ -119,9 +114,7 @@ func (r *relay) Addr() net.Addr { return &net.UnixAddr{Name: "mesh"} }
 // They get no more trust than any other request.
 func (r *relay) serve(ctx context.Context, server *http.Server) {
 	only := http.NewServeMux()
-	for _, path := range relayed {
-		only.Handle(path, server.Handler)
-	}
+	only.Handle("/dss/v1/", server.Handler)
 	server.Handler, server.Protocols = only, onlyHTTP2()
 	server.BaseContext = func(net.Listener) context.Context { return api.AsRelayed(context.WithoutCancel(ctx)) }
 	var serving sync.WaitGroup
@@ -139,9 +132,6 @@ func (r *relay) serve(ctx context.Context, server *http.Server) {
 // forward answers a call with the answer of one of a provider's nodes. It tries
 // another only while it knows that nothing was proposed.
 func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, proposer *attempts.Proposer) error {
-	if !slices.ContainsFunc(relayed, func(path string) bool { return strings.HasPrefix(c.Request.URL.Path, path) }) {
-		return refuse(http.StatusForbidden, "only a subject of this node's own provider may make this call")
-	}
 	if to == nil || api.IsRelayed(ctx) {
 		return refuse(http.StatusServiceUnavailable, "the charter is changing; nothing was proposed, so try again")
 	}
@@ -187,7 +177,7 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, prop
 }
 
 // send returns replica.ErrUnknown if the node may have acted. It replaces basis with any that is offered.
-func (r *relay) send(ctx context.Context, c *call, node string, body []byte, basis *branch.Basis) (status int, answer jsontext.Value, err error) {
+func (r *relay) send(ctx context.Context, c *call, node string, body []byte, basis *attempts.Basis) (status int, answer jsontext.Value, err error) {
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, c.Request.Method, "http://"+node+c.Request.URL.EscapedPath(), bytes.NewReader(body))
@@ -204,7 +194,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte, bas
 	}
 	defer response.Body.Close()
 	offered, _ := strconv.ParseUint(response.Header.Get(native.BasisHeader), 10, 64) // 0 if there is none
-	*basis = branch.Basis(offered)
+	*basis = attempts.Basis(offered)
 	answer, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || !answer.IsValid() || response.StatusCode < http.StatusOK || response.StatusCode > http.StatusNetworkAuthenticationRequired {
 		return 0, nil, replica.ErrUnknown

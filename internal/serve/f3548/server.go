@@ -1,6 +1,6 @@
 // Package f3548 serves the ASTM F3548-21 API, so that providers' existing software can use any
 // node as its discovery and synchronisation service (DSS). The standard calls that software a
-// USS, and a version's token an OVN. docs/reference/f3548.md describes the API.
+// USS, and a version's token an OVN. docs/f3548.md describes the API.
 //
 // It is an adapter. Package registry keeps the standard's records on the index's own log, and
 // the index judges every conflict, so standard intents and native flights share one sky.
@@ -20,7 +20,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,8 +49,6 @@ type Config struct {
 	Node, Provider, Version string
 	Registry                *registry.Machine
 	Log                     provider.Log
-	// PublicURL, if set, is where clients reach the provider, as through a load balancer.
-	PublicURL string
 	// Proposer is the native API's too, so that both APIs draw on one share of the provider's rate.
 	Proposer *attempts.Proposer
 	// Subjects, if set, keeps each subject within its limits.
@@ -109,11 +106,16 @@ func New(config Config, to *api.Server) *Server {
 	s.relay = newRelay(config.Network, func() time.Duration { return s.Registry.Index().Charter().RoundTrip() })
 	s.usses, s.notifier, s.learner = newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
-		s.Handle(pattern, r.class, r.scopes, r.serve)
+		to.Handle(pattern, api.Route{
+			Access: api.Public, Class: r.class, Basisless: true, AnyQuery: true, Fail: s.fail,
+			Serve: func(ctx context.Context, c *api.Call) error {
+				if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
+					s.fail(c, err)
+				}
+				return nil
+			},
+		})
 	}
-	s.HandleVersionless("/dss/v1/subscriptions", subscribing)
-	s.HandleUnknown("/dss/v1/")
-	s.HandleUnknown("/uss/v1/")
 	return s
 }
 
@@ -133,16 +135,13 @@ func (s *Server) Run(ctx context.Context) {
 // flying has the scopes with which intents are read and written.
 var flying = []string{token.StrategicCoordination, token.ConformanceMonitoring}
 
-// subscribing has those for subscriptions.
-var subscribing = []string{token.StrategicCoordination, token.ConstraintProcessing}
-
 func (s *Server) routes() map[string]route {
 	const intents, constraints, subscriptions = "/dss/v1/operational_intent_references", "/dss/v1/constraint_references", "/dss/v1/subscriptions"
 	var (
 		managing    = []string{token.ConstraintManagement}
 		constrained = []string{token.ConstraintManagement, token.ConstraintProcessing}
+		subscribing = []string{token.StrategicCoordination, token.ConstraintProcessing}
 		available   = []string{token.Arbitration, token.StrategicCoordination, token.ConformanceMonitoring}
-		remoteID    = []string{token.RemoteService, token.RemoteDisplay, token.RemoteService19, token.RemoteDisplay19}
 		anyScope    = append(constrained[:2:2], available...)
 	)
 	return map[string]route{
@@ -173,15 +172,15 @@ func (s *Server) routes() map[string]route {
 		"POST /uss/v1/reports":                           {s.report, anyScope, api.Read},
 
 		"GET /aux/v1/version":        {s.version, nil, api.Read},
-		"GET /aux/v1/validate_oauth": {validateToken, slices.Concat(anyScope, remoteID), api.Read},
+		"GET /aux/v1/validate_oauth": {validateToken, append(anyScope[:5:5], "dss.read.identification_service_areas"), api.Read},
 		"GET /aux/v1/pool":           {s.pool, []string{token.ReadPool}, api.Read},
 		"GET /versions/{system}":     {s.systemVersion, []string{token.ReadVersions}, api.Read},
 
-		"GET /aux/v1/pool/dss_instances":              {s.instances, []string{token.ReadPool}, api.Read},
-		"PUT /aux/v1/pool/dss_instances/heartbeat":    {s.heartbeat, []string{token.WriteHeartbeat}, api.Write},
-		"GET /aux/v1/configuration/global_options":    {globalOptions, []string{token.ReadPool}, api.Read},
-		"GET /aux/v1/configuration/accepted_ca_certs": {authorities, nil, api.Read},
-		"GET /aux/v1/configuration/ca_certs":          {authorities, nil, api.Read},
+		"DELETE " + subscriptions + "/{id}":     {needsVersion, subscribing, api.Read},
+		"DELETE " + subscriptions + "/{id}/{$}": {needsVersion, subscribing, api.Read},
+		"PUT " + subscriptions + "/{id}/{$}":    {needsVersion, subscribing, api.Read},
+		"/dss/v1/":                              {noSuchRoute, nil, api.Read},
+		"/uss/v1/":                              {noSuchRoute, nil, api.Read},
 	}
 }
 
@@ -250,7 +249,7 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	}
 	verifier := s.verifier.Load()
 	if pact := s.Registry.Index().Charter(); verifier == nil || verifier.Charter != pact {
-		verifier = token.NewVerifier(pact, s.Provider, s.keys, s.PublicURL)
+		verifier = token.NewVerifier(pact, s.Provider, s.keys)
 		s.verifier.Store(verifier)
 	}
 	latest := s.expiryTime() // It is read once, since it falls back when a doubt ends.

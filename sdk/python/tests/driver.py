@@ -10,7 +10,7 @@ from typing import Any
 from pydantic_core import to_json
 
 from airpact import ApiError, AsyncClient, Client, OutcomeUnknown, Refused
-from airpact.types import Area, Circle, Declaration, ExitRequest, PadRequest, PassReport, Plan, Report, ShiftRequest
+from airpact.types import Area, Declaration, Plan, Report
 
 
 async def take(items: Any) -> Any:
@@ -30,33 +30,14 @@ async def serve(sky: Client | AsyncClient) -> None:
                 return sky.change(name, order["token"], Plan(**body))
             case "declare":
                 return sky.declare(name, Declaration(**body))
-            case "exit":
-                return sky.exit(name, ExitRequest(**body))
             case "check":
                 return sky.check(Plan(**body))
             case "query":
                 return sky.query(Area(**body))
-            case "putPad":
-                return sky.put_pad(name, PadRequest(**body))
-            case "deletePad":
-                return sky.delete_pad(name)
-            case "pads":
-                return sky.pads()
-            case "inside":
-                return sky.inside(name)
-            case "outrankings":
-                return sky.outrankings()
-            case "reportWithPasses":
-                return sky.report_with_passes([PassReport(**report) for report in body])
             case "reportAll":
                 return sky.report_all([Report(**report) for report in body])
-            case "shift":
-                return sky.shift(name, ShiftRequest(**body))
-            case "mission":
-                return sky.mission(name, "plan")
-            case "flights" | "acceptedIn":
-                flights = sky.flights_briefly(state=["accepted"], circle=Circle(**body)) if body else sky.flights()
-                found = []
+            case "flights":
+                flights, found = sky.flights(), []
                 while flight := await take(flights):
                     found.append(flight)
                 return found
@@ -80,7 +61,7 @@ async def serve(sky: Client | AsyncClient) -> None:
             outcome = {"status": error.status}
         except OutcomeUnknown:
             outcome = {"unknown": True}
-        print(to_json(outcome, exclude_none=True, by_alias=True).decode(), flush=True)
+        print(to_json(outcome, exclude_none=True).decode(), flush=True)
 
 
 form = AsyncClient if "async" in sys.argv else Client

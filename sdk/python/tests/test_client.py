@@ -92,26 +92,6 @@ class Timing(unittest.TestCase):
         for round_trip in (0.001, 0.2, 1.5):
             simulate(calls(round_trip))
 
-    def test_a_node_that_answers_calls_but_no_probe_is_not_left(self) -> None:
-        sent = 0
-
-        async def answer(request: httpx.Request) -> httpx.Response:
-            nonlocal sent
-            if request.url.path != "/healthz":
-                sent += 1
-                await asyncio.sleep(0.4 + 0.04 * sent)
-            elif request.url.host == "a.invalid":
-                await asyncio.sleep(3600)
-            return httpx.Response(200, json={})
-
-        async def calls() -> None:
-            urls = ["https://a.invalid", "https://b.invalid"]
-            async with AsyncClient(urls, "t", transport=httpx.MockTransport(answer)) as sky:
-                await asyncio.gather(*(sky.request("PUT", "/v1/terms") for _ in range(30)))
-
-        simulate(calls())
-        self.assertEqual(sent, 30)
-
     def test_a_burst_is_sent_once_and_holds_up_no_report(self) -> None:
         sent = busy = 0
 

@@ -23,13 +23,11 @@ export interface Call {
   params?: Record<string, string>;
   headers?: Record<string, string>;
   streams?: boolean;
-  /** Is sent in place of the client's own credential. */
-  bearer?: string;
   signal?: AbortSignal;
 }
 
 /** Says whether a call is for a drone in the air, and so must not wait behind a burst of filings. */
-const isUrgent = ({ streams, headers, path }: Call) => streams || headers?.["If-Match"] !== undefined || /\/(positions|positions\/passes|declare|exit)$/.test(path);
+const isUrgent = ({ streams, headers, path }: Call) => streams || headers?.["If-Match"] !== undefined || /\/(positions|declare)$/.test(path);
 
 /** A node's answer. `text` is its body, unless that is a stream, which lasts until `connection` is aborted. */
 export interface Answer {
@@ -141,7 +139,7 @@ export class Caller {
     for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
       for (const node of this.nodes.inOrder(streams)) {
         try {
-          tries.headers.set("Authorization", `Bearer ${(tries.call.bearer ?? (await this.token())).trim()}`);
+          tries.headers.set("Authorization", `Bearer ${(await this.token()).trim()}`);
         } catch (error) {
           return { cause: new Error("there is no token that can be sent", { cause: error }) };
         }

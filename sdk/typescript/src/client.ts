@@ -3,10 +3,7 @@
 import { type Call, Caller, needsBasis, worthRepeating } from "./calls.js";
 import { AirpactError, ApiError, Refused } from "./errors.js";
 import { events, news } from "./streams.js";
-import type {
-  Area, Change, Circle, Conformance, Declaration, ExitRequest, Flight, FlightNews, Inside, InsideList, ListedFlight, Mission, Obstacles, Outranking,
-  OutrankingList, Pad, PadList, PadRequest, PassReport, Plan, Position, QueryResult, Report, ReportResult, Shift, ShiftRequest, State,
-} from "./types.js";
+import type { Area, Change, Conformance, Declaration, Flight, FlightNews, Obstacles, Plan, Position, QueryResult, Report, ReportResult } from "./types.js";
 
 const maxReports = 1000;
 // How often a report is sent while only it is turned away. Its drone will soon have a newer one.
@@ -28,21 +25,9 @@ export interface Watching {
   signal?: AbortSignal;
 }
 
-/** Chooses the flights that meet all that it gives. */
-export interface Where {
-  live?: boolean;
-  state?: State[];
-  flag?: ("outranked" | "restriction" | "hazard" | "undone" | "any" | "none")[];
-  /** A flight must have a volume that is in the circle or the polygon at some time from start until end. */
-  circle?: Circle;
-  polygon?: number[][];
-  start?: string;
-  end?: string;
-}
-
-function flightPath(id: string, action = "", kind = "flight"): string {
-  if (["", ".", ".."].includes(id)) throw new TypeError(`"${id}" is not a ${kind}'s id`); // The address would be that of another call.
-  return `/v1/${kind}s/${encodeURIComponent(id)}${action}`;
+function flightPath(id: string, action = ""): string {
+  if (["", ".", ".."].includes(id)) throw new TypeError(`"${id}" is not a flight's id`); // The address would be that of another call.
+  return `/v1/flights/${encodeURIComponent(id)}${action}`;
 }
 
 const ifMatch = (token?: string) => (token === undefined ? undefined : { "If-Match": `"${token}"` });
@@ -84,11 +69,6 @@ export class Client {
     return this.#json({ method: "POST", path: flightPath(id, "/declare"), body: declaration });
   }
 
-  /** Replaces the plan of a caught drone by its way out. The answer's `way_out` says what to fly. */
-  async exit(id: string, wish: ExitRequest = {}): Promise<Flight> {
-    return this.#json({ method: "POST", path: flightPath(id, "/exit"), params: this.#demand, body: wish });
-  }
-
   /** Ends a flight whose drone has landed, and frees the rest of its sky. */
   async end(id: string): Promise<Flight> {
     return this.#json({ method: "POST", path: flightPath(id, "/end") });
@@ -105,30 +85,9 @@ export class Client {
   }
 
   /** Yields your flights. After the last, it throws AirpactError if the provider cannot tell whose some are. */
-  flights(where: Where = {}): AsyncGenerator<Flight, void> {
-    return this.#list(where);
-  }
-
-  /** Yields the same without their volumes. */
-  flightsBriefly(where: Where = {}): AsyncGenerator<ListedFlight, void> {
-    return this.#list(where, false);
-  }
-
-  /** Moves many flights by the same time, or cancels them. Under one `name`, no flight ever moves twice. */
-  async shift(name: string, request: ShiftRequest): Promise<Shift> {
-    return this.#json({ method: "PUT", path: flightPath(name, "", "shift"), body: request, params: this.#demand });
-  }
-
-  /** Reads the route that a flight has been granted, and with a format, its file. */
-  async mission(id: string, format?: "plan" | "waypoints" | "fence" | "geojson" | "kml" | "original"): Promise<Mission> {
-    return this.#json({ method: "GET", path: flightPath(id, "/mission"), params: format && { format } });
-  }
-
-  async *#list<T>({ circle, ...rest }: Where, volumes?: false): AsyncGenerator<T, void> {
-    const given = Object.entries<{ toString(): string } | undefined>({ ...rest, circle: circle && [...circle.center, circle.radius_m], volumes });
-    const params = Object.fromEntries(given.flatMap(([name, value]) => (value === undefined ? [] : [[name, value.toString()] as const])));
-    const call = { method: "GET", path: "/v1/flights", params };
-    for await (const { flights, unnamed } of this.#pages<{ flights: T[]; unnamed?: string[]; next?: string }>(call)) {
+  async *flights({ live = false } = {}): AsyncGenerator<Flight, void> {
+    const call = { method: "GET", path: "/v1/flights", params: { live: String(live) } };
+    for await (const { flights, unnamed } of this.#pages<{ flights: Flight[]; unnamed?: string[]; next?: string }>(call)) {
       yield* flights;
       if (unnamed?.length) throw new AirpactError(`the provider has lost the names of ${unnamed.length} flights, which may be yours`);
     }
@@ -152,25 +111,11 @@ export class Client {
    * A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
    */
   async reportAll(reports: readonly Report[]): Promise<ReportResult[]> {
-    return this.#reportInBulk({ method: "POST", path: "/v1/positions" }, reports);
-  }
-
-  /**
-   * Is `reportAll` at any provider, whose nodes this client must name. Its own credential is not sent.
-   * The first good pass is the bearer, and each that is tried costs a round trip. If none is good, it throws a 401.
-   */
-  async reportWithPasses(reports: readonly PassReport[]): Promise<ReportResult[]> {
-    for (const [i, { pass }] of reports.entries()) {
-      const call = { method: "POST", path: "/v1/positions/passes", body: { reports: [] }, bearer: pass };
-      try {
-        await this.#caller.send(call);
-      } catch (error) {
-        if (error instanceof ApiError && error.status === 401 && i + 1 < reports.length) continue;
-        throw error;
-      }
-      return this.#reportInBulk(call, reports);
+    const parts = [];
+    for (let first = 0; first < reports.length; first += maxReports) {
+      parts.push(this.#reportSome(reports.slice(first, first + maxReports), reportRounds));
     }
-    return [];
+    return (await Promise.all(parts)).flat();
   }
 
   /** Returns all that overlaps an area, each with only its volumes there. */
@@ -214,31 +159,6 @@ export class Client {
     return news(this.#caller, (id) => this.#json({ method: "GET", path: flightPath(id), signal }), signal);
   }
 
-  /** Lists every provider's registered pads. */
-  async pads(): Promise<Pad[]> {
-    return (await this.#json<PadList>({ method: "GET", path: "/v1/pads" })).pads;
-  }
-
-  /** Registers or replaces a pad under a UUID, with the provider's credential. */
-  async putPad(id: string, pad: PadRequest): Promise<Pad> {
-    return this.#json({ method: "PUT", path: `/v1/pads/${encodeURIComponent(id)}`, body: pad });
-  }
-
-  /** Removes a pad, if there is one, with the provider's credential. */
-  async deletePad(id: string): Promise<void> {
-    await this.#json({ method: "DELETE", path: `/v1/pads/${encodeURIComponent(id)}` });
-  }
-
-  /** Says how often each provider has outranked each, with the provider's credential. */
-  async outrankings(): Promise<Outranking[]> {
-    return (await this.#json<OutrankingList>({ method: "GET", path: "/v1/outrankings" })).outrankings;
-  }
-
-  /** Lists the drones that may be in a restriction now, with its authority's credential or the provider's. */
-  async inside(restriction: string): Promise<Inside[]> {
-    return (await this.#json<InsideList>({ method: "GET", path: `/v1/restrictions/${encodeURIComponent(restriction)}/inside` })).inside;
-  }
-
   /** Makes any other call of the API as safely. `token` goes in If-Match. */
   async request(method: string, path: string, body?: unknown, token?: string): Promise<unknown> {
     if (!path.startsWith("/")) throw new TypeError(`"${path}" is not a path, such as /v1/terms`);
@@ -276,23 +196,14 @@ export class Client {
     }
   }
 
-  async #reportInBulk(bare: Call, reports: readonly (Report | PassReport)[]): Promise<ReportResult[]> {
-    const parts = [];
-    for (let first = 0; first < reports.length; first += maxReports) {
-      parts.push(this.#reportSome(bare, reports.slice(first, first + maxReports), reportRounds));
-    }
-    return (await Promise.all(parts)).flat();
-  }
-
-  async #reportSome(bare: Call, reports: readonly (Report | PassReport)[], rounds: number): Promise<ReportResult[]> {
-    const { text, node } = await this.#caller.send({ ...bare, body: { reports } });
+  async #reportSome(reports: readonly Report[], rounds: number): Promise<ReportResult[]> {
+    const { text, node } = await this.#caller.send({ method: "POST", path: "/v1/positions", body: { reports } });
     const { results } = JSON.parse(text) as { results: ReportResult[] };
     if (results.length !== reports.length) throw new AirpactError("the answer does not have a result for each report");
-    const failed = ({ status, error }: ReportResult) => worthRepeating(status) && error?.code !== "shed"; // For that, the next will do.
-    if (results.some(failed)) node.shun();
-    const again = results.map((result) => result.status === needsBasis || failed(result));
+    if (results.some(({ status }) => worthRepeating(status))) node.shun();
+    const again = results.map(({ status }) => status === needsBasis || worthRepeating(status));
     if (rounds === 1 || !again.includes(true)) return results;
-    const later = await this.#reportSome(bare, reports.filter((_, i) => again[i]), rounds - 1).catch(() => []); // Each keeps its last result.
+    const later = await this.#reportSome(reports.filter((_, i) => again[i]), rounds - 1).catch(() => []); // Each keeps its last result.
     return results.map((result, i) => (again[i] && later.shift()) || result);
   }
 }

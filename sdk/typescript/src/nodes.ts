@@ -9,7 +9,6 @@ export const attemptMs = 6000;
 const quietMs = 250, othersAfterMs = 150, frozenAfterMs = 500;
 const shunFailedMs = 1000, shunFrozenMs = 10_000;
 // The seat is a trip nearer to the other providers, so its first seatCalls count as none while it is under seatLoad.
-// One that asks to be spared counts as having a call more than it has.
 const seatCalls = 64, seatLoad = 70;
 
 /** Resolves to true after so long, or to false once the signal is aborted. */
@@ -30,7 +29,6 @@ export class Node {
   readonly url: string;
   calls = 0;
   preferred = false;
-  spared = false;
   heard = -Infinity;
   shunnedUntil = -Infinity;
   examination: Promise<boolean> | undefined;
@@ -47,8 +45,7 @@ export class Node {
   }
 
   note({ headers }: Response): void {
-    this.spared = headers.has("Airpact-Spare");
-    this.preferred = headers.has("Airpact-Seat") && !this.spared && Number(headers.get("Airpact-Load")) < seatLoad;
+    this.preferred = headers.has("Airpact-Seat") && Number(headers.get("Airpact-Load")) < seatLoad;
     this.heard = performance.now();
   }
 
@@ -72,7 +69,7 @@ export class Nodes {
   inOrder(forStream: boolean): Node[] {
     const now = performance.now(), seat = forStream ? seatCalls : -seatCalls;
     return this.#all
-      .map((node) => ({ node, free: Math.max(node.shunnedUntil, now), strain: node.calls + (node.preferred ? seat : 0) + Number(node.spared) + Math.random() }))
+      .map((node) => ({ node, free: Math.max(node.shunnedUntil, now), strain: node.calls + (node.preferred ? seat : 0) + Math.random() }))
       .sort((a, b) => a.free - b.free || a.strain - b.strain)
       .map(({ node }) => node);
   }
@@ -109,9 +106,6 @@ export class Nodes {
       if (!(await this.#probe(other, signal))) return;
       const took = performance.now() - asked;
       if (!(await sleep(Math.max(frozenAfterMs - othersAfterMs - took, 2 * took), signal))) return;
-      // An overloaded node is slow to accept a probe's connection, so the answers to other calls count too.
-      const left = () => node.heard + frozenAfterMs - performance.now();
-      while (left() > 0) if (!(await sleep(left(), signal))) return;
       frozen = true;
       node.shun(shunFrozenMs);
       decided.abort();

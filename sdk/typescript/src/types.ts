@@ -51,26 +51,6 @@ export interface components {
             state: "nonconforming" | "contingent" | "activated";
             volumes?: components["schemas"]["Volumes"];
         };
-        /** ExitRequest */
-        ExitRequest: {
-            /**
-             * @description By default the quickest exit, or a landing if no exit is clear.
-             * @enum {string}
-             */
-            kind?: "exit" | "landing";
-            /**
-             * Format: double
-             * @description By default that of the flight's route, or 10.
-             */
-            speed_m_s?: number;
-            /**
-             * Format: double
-             * @description Up and down. By default that of the flight's route, or 3.
-             */
-            climb_m_s?: number;
-            /** @description Only return the offer. */
-            dry_run?: boolean;
-        };
         /** Flight */
         Flight: {
             assurance: components["schemas"]["Assurance"];
@@ -89,15 +69,16 @@ export interface components {
             /** @description The plan that was granted: 0 for the main one, 1 for the next, and so on. */
             alternative: number;
             arrivals?: components["schemas"]["Arrivals"];
-            detour?: components["schemas"]["Detour"];
-            legs: components["schemas"]["Leg"][];
+            legs: {
+                region: string;
+                start: components["schemas"]["Time"];
+                end: components["schemas"]["Time"];
+            }[];
             custodian: string;
             /** @description The provider that should have taken custody and has not. */
             handoff_overdue?: string;
             outranks: string[];
             flags: components["schemas"]["Flags"];
-            way_out?: components["schemas"]["WayOut"];
-            priority_reason?: string;
             details?: {
                 [key: string]: unknown;
             };
@@ -122,7 +103,6 @@ export interface components {
             custodian: string;
             handoff_overdue?: string;
             flags: components["schemas"]["Flags"];
-            way_out?: components["schemas"]["WayOut"];
         };
         /** Obstacles */
         Obstacles: {
@@ -142,10 +122,8 @@ export interface components {
              * @description The id that the plan has or would have, by which a restriction can admit it. A dry run has it with `flight`.
              */
             reservation?: string;
-            /** @description Regions whose terms or pads refuse the plan. */
+            /** @description Regions whose terms refuse the plan. */
             closed_regions?: string[];
-            /** @description Those pads, with at most one for each volume. */
-            closed_pads?: string[];
             /**
              * Format: double
              * @description The least delay that would clear the plan, if one was found.
@@ -161,54 +139,9 @@ export interface components {
              * @description The same, lower. The ground is not looked at.
              */
             clear_lower_m?: number;
-            detour?: components["schemas"]["Detour"];
             /** @description The plan that a dry run would be granted. */
             alternative?: number;
             next?: string;
-        };
-        /**
-         * PassReport
-         * @description A position of any provider's flight, with that flight's pass.
-         */
-        PassReport: {
-            reservation: string;
-            pass: string;
-            point: components["schemas"]["Point"];
-            /** Format: double */
-            altitude_m: number;
-            time: components["schemas"]["Time"];
-            /**
-             * @description Say `ground` only if the autopilot does. The default is `airborne`.
-             * @enum {string}
-             */
-            status?: "airborne" | "ground";
-            above?: components["schemas"]["Above"];
-            geoid_m?: components["schemas"]["Geoid"];
-            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
-            ground_elevation_m?: components["schemas"]["GroundElevation"];
-            ground_m?: components["schemas"]["Ground"];
-            /**
-             * Format: double
-             * @description Speed over the ground.
-             */
-            speed_m_s?: number;
-            /**
-             * Format: double
-             * @description Clockwise from true north.
-             */
-            track_deg?: number;
-            /**
-             * Format: double
-             * @description How far the drone may be from `point`.
-             */
-            accuracy_m?: number;
-            /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
-            give_back?: boolean;
-            /**
-             * Format: double
-             * @description With give_back, the volumes ahead allow the drone to be only this early or late from here on.
-             */
-            time_margin_s?: number;
         };
         /** Plan */
         Plan: {
@@ -227,8 +160,6 @@ export interface components {
                 route: components["schemas"]["Route"];
             }))[];
             priority?: number;
-            /** @description Why the flight needs its priority, in up to 500 bytes. It is kept as `details` are. */
-            priority_reason?: string;
             /** @description Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them. */
             details?: {
                 [key: string]: unknown;
@@ -238,7 +169,6 @@ export interface components {
              * @description Grant the earliest clear departure within this many seconds.
              */
             delay_up_to_s?: number;
-            detour?: components["schemas"]["DetourRequest"];
             /** @description The same as the parameter. */
             page?: string;
         } & ({
@@ -344,128 +274,6 @@ export interface components {
             status: number;
             conformance?: components["schemas"]["Conformance"];
             error?: components["schemas"]["Problem"];
-        };
-        /**
-         * ListedFlight
-         * @description A flight in a list, which may leave out its volumes.
-         */
-        ListedFlight: {
-            assurance: components["schemas"]["Assurance"];
-            id: string;
-            state: components["schemas"]["State"];
-            /** Format: uuid */
-            reservation: string;
-            token: string;
-            priority: number;
-            volumes?: components["schemas"]["Volumes"];
-            /**
-             * Format: double
-             * @description How much later than asked the volumes are.
-             */
-            delay_s: number;
-            /** @description The plan that was granted: 0 for the main one, 1 for the next, and so on. */
-            alternative: number;
-            arrivals?: components["schemas"]["Arrivals"];
-            detour?: components["schemas"]["Detour"];
-            legs: components["schemas"]["Leg"][];
-            custodian: string;
-            /** @description The provider that should have taken custody and has not. */
-            handoff_overdue?: string;
-            outranks: string[];
-            flags: components["schemas"]["Flags"];
-            way_out?: components["schemas"]["WayOut"];
-            priority_reason?: string;
-            details?: {
-                [key: string]: unknown;
-            };
-            /** @description This plan's request was never acknowledged. Repeating it saves the details. */
-            details_missing?: boolean;
-            /** @description It closed between a backup and the loss of the provider's book. Its plan and details are as of that backup, and unless its timeline shows how it closed, its state is a guess. */
-            unrecorded?: boolean;
-            /** @description A bearer token that names only the reservation. */
-            pass?: string;
-            /** @description Ends the flight at any provider. Reveal it only for that. */
-            end_secret?: string;
-        };
-        /**
-         * Mission
-         * @description The route that a flight has been granted, with its choice of heights, its detour and its departure. Filing `route` gives a plan inside
-         *     the granted one. For `plan` and `waypoints` it has that file, and the margins that are left. `fence` holds all of the flight's volumes.
-         */
-        Mission: {
-            id: string;
-            state: components["schemas"]["State"];
-            token: string;
-            flags: components["schemas"]["Flags"];
-            assurance: components["schemas"]["Assurance"];
-            depart: components["schemas"]["Time"];
-            arrivals: components["schemas"]["Arrivals"];
-            route: components["schemas"]["Route"];
-            fence: components["schemas"]["Volume"];
-            file_name?: string;
-            file?: string;
-            /**
-             * Format: byte
-             * @description In place of `file`, for one that is not UTF-8.
-             */
-            file_base64?: string;
-        };
-        /** Shift */
-        Shift: {
-            id: string;
-            assurance: components["schemas"]["Assurance"];
-            done: components["schemas"]["ShiftedFlight"][];
-            kept: components["schemas"]["KeptFlight"][];
-            /** @description The reservations of flights in the area and period whose names the book has lost. They may be yours, and were left alone. */
-            unnamed?: string[];
-        };
-        /**
-         * ShiftRequest
-         * @description The set is the live flights that meet all that is given of `flights`, `area`, `start` and `end`. Give at least one, and either `by_s` or `cancel`.
-         */
-        ShiftRequest: {
-            flights?: string[];
-            area?: components["schemas"]["Area"];
-            start?: components["schemas"]["Time"];
-            end?: components["schemas"]["Time"];
-            /**
-             * Format: double
-             * @description A negative number brings the flights forward.
-             */
-            by_s?: number;
-            cancel?: boolean;
-        };
-        /** InsideList */
-        InsideList: {
-            inside: components["schemas"]["Inside"][];
-        };
-        /** OutrankingList */
-        OutrankingList: {
-            outrankings: components["schemas"]["Outranking"][];
-        };
-        /** PadList */
-        PadList: {
-            pads: components["schemas"]["Pad"][];
-        };
-        /**
-         * PadRequest
-         * @description A cylinder of up to 50 m in radius and 60 m in height, in the provider's region. Every provider sees it.
-         */
-        PadRequest: {
-            circle: components["schemas"]["Circle"];
-            /** Format: double */
-            floor_m: number;
-            /** Format: double */
-            ceiling_m: number;
-            /** @description The other providers that may use it. */
-            guests?: string[];
-            /** @description Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it. */
-            group?: number;
-            above?: components["schemas"]["Above"];
-            geoid_m?: components["schemas"]["Geoid"];
-            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
-            ground_elevation_m?: components["schemas"]["GroundElevation"];
-            ground_m?: components["schemas"]["Ground"];
         };
         /** WebhookList */
         WebhookList: {
@@ -586,51 +394,10 @@ export interface components {
             latest: components["schemas"]["Time"];
         }[];
         /**
-         * Detour
-         * @description A way round. In a flight it is what was granted, so the aircraft must fly it in place of the route that was sent.
-         */
-        Detour: {
-            route: components["schemas"]["Route"];
-            /**
-             * Format: double
-             * @description How much longer it is over the ground.
-             */
-            extra_m: number;
-            /**
-             * Format: double
-             * @description How much later than the route's `depart` it is clear.
-             */
-            delay_s: number;
-        };
-        /** Leg */
-        Leg: {
-            region: string;
-            start: components["schemas"]["Time"];
-            end: components["schemas"]["Time"];
-        };
-        /**
          * Flags
          * @description What now conflicts with the flight. `undone` names its own reservation, and says that the pool has undone a `majority` answer about it.
          */
         Flags: components["schemas"]["Flag"][];
-        /**
-         * WayOut
-         * @description How a drone that a flag has caught leaves or lands, clear of other flights.
-         */
-        WayOut: {
-            /** @enum {string} */
-            kind: "exit" | "landing";
-            /** @description It is the flight's plan. Otherwise it is an offer, and nothing is reserved for it. */
-            taken: boolean;
-            /** @description Each is [lng, lat, altitude above the ellipsoid], and the first is where the drone was. After the last, an exit hovers and a landing comes straight down. */
-            waypoints: number[][];
-            /** Format: double */
-            hover_s: number;
-            /** Format: double */
-            speed_m_s: number;
-            /** Format: double */
-            distance_m: number;
-        };
         /** Problem */
         Problem: {
             code: string;
@@ -640,11 +407,6 @@ export interface components {
         };
         /** Reservations */
         Reservations: components["schemas"]["Reservation"][];
-        /**
-         * Point
-         * @description [lng, lat] in degrees.
-         */
-        Point: number[];
         /**
          * Route
          * @description Waypoints or a file. Whatever the route needs and lacks is named in a 400, and never guessed.
@@ -659,15 +421,6 @@ export interface components {
              * @description Any such file as it was saved, or a KMZ.
              */
             file_base64?: string;
-            /** @description Waypoints that are put into a file's path, in order. A detour of a file has them. */
-            via?: {
-                /** @description They are flown before this one of the waypoints and commands that are read from the file, counted from 0. */
-                before: number;
-                /** @description How many plain waypoints are left out from there on. */
-                replaces?: number;
-                /** @description [lng, lat, height], measured as the file's waypoint before them. */
-                waypoints: number[][];
-            }[];
             /** @description Which of a file's lines to fly: its name, or its number from 1. */
             line?: string;
             /**
@@ -777,119 +530,10 @@ export interface components {
             loiter_radius_m?: number;
         };
         /**
-         * DetourRequest
-         * @description Asks for a way round for the main route, should no plan be clear within `delay_up_to_s`.
+         * Point
+         * @description [lng, lat] in degrees.
          */
-        DetourRequest: {
-            /**
-             * Format: double
-             * @description How much longer than the route the detour may be, over the ground.
-             */
-            extra_m: number;
-            /** @description The lowest and the highest at which it may cruise, measured as the route's own heights. By default it keeps those. */
-            heights_m?: number[];
-            /** @description Lets a filing be granted the detour. Otherwise its refusal only offers it. */
-            take?: boolean;
-        };
-        /** Volume */
-        Volume: components["schemas"]["Area"] & {
-            /** Format: double */
-            floor_m: number;
-            /** Format: double */
-            ceiling_m: number;
-            start: components["schemas"]["Time"];
-            end: components["schemas"]["Time"];
-        };
-        /**
-         * ShiftedFlight
-         * @description A flight that was moved or cancelled.
-         */
-        ShiftedFlight: {
-            id: string;
-            /** Format: uuid */
-            reservation: string;
-            /** @description The token that it had. */
-            replaced: string;
-            token: string;
-            start: components["schemas"]["Time"];
-            /**
-             * Format: double
-             * @description How much later its plan is than its own request asked.
-             */
-            delay_s: number;
-        };
-        /**
-         * KeptFlight
-         * @description A flight that the shift left as it was.
-         */
-        KeptFlight: {
-            id: string;
-            error: components["schemas"]["Problem"];
-            /**
-             * Format: uuid
-             * @description A reservation, restriction or hazard in its way.
-             */
-            blocked_by?: string;
-            /** @description That reservation's flight, if it is the caller's. */
-            behind?: string;
-        };
-        /** Inside */
-        Inside: {
-            /** Format: uuid */
-            reservation: string;
-            provider: string;
-            priority: number;
-            state: components["schemas"]["State"];
-            /**
-             * @description `leaving` has been granted an exit or a landing.
-             * @enum {string}
-             */
-            status: "caught" | "leaving" | "admitted";
-            /**
-             * Format: date-time
-             * @description When its plan last overlaps the restriction. It is left out if only its hazard does.
-             */
-            until?: string;
-            seen?: components["schemas"]["Position"];
-        };
-        /** Outranking */
-        Outranking: {
-            /** @description The provider whose plans did it. */
-            by: string;
-            /** @description The provider that was outranked. */
-            of: string;
-            /** @description Filings and changes that outranked something new. */
-            plans: number;
-            /** @description The reservations that they outranked. */
-            flights: number;
-            /** @description The pads that they entered. */
-            pads: number;
-            /**
-             * Format: uuid
-             * @description The reservation that did it last.
-             */
-            latest: string;
-            latest_time: components["schemas"]["Time"];
-        };
-        /**
-         * Pad
-         * @description Others' plans of priority 0 stay out of it. Its heights are above the ellipsoid.
-         */
-        Pad: {
-            /** Format: uuid */
-            id: string;
-            provider: string;
-            circle: components["schemas"]["Circle"];
-            /** Format: double */
-            floor_m: number;
-            /** Format: double */
-            ceiling_m: number;
-            /** @description The other providers that may use it. */
-            guests?: string[];
-            /** @description Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it. */
-            group?: number;
-            assurance?: components["schemas"]["Assurance"];
-        };
+        Point: number[];
         /** Webhook */
         Webhook: {
             id: string;
@@ -921,6 +565,15 @@ export interface components {
          * @description The reservations that a restriction neither blocks nor flags.
          */
         Admits: string[];
+        /** Volume */
+        Volume: components["schemas"]["Area"] & {
+            /** Format: double */
+            floor_m: number;
+            /** Format: double */
+            ceiling_m: number;
+            start: components["schemas"]["Time"];
+            end: components["schemas"]["Time"];
+        };
         /** Flag */
         Flag: {
             /** @enum {string} */
@@ -945,24 +598,14 @@ export type Area = components['schemas']['Area'];
 export type Change = components['schemas']['Change'];
 export type Conformance = components['schemas']['Conformance'];
 export type Declaration = components['schemas']['Declaration'];
-export type ExitRequest = components['schemas']['ExitRequest'];
 export type Flight = components['schemas']['Flight'];
 export type FlightNews = components['schemas']['FlightNews'];
 export type Obstacles = components['schemas']['Obstacles'];
-export type PassReport = components['schemas']['PassReport'];
 export type Plan = components['schemas']['Plan'];
 export type Position = components['schemas']['Position'];
 export type QueryResult = components['schemas']['QueryResult'];
 export type Report = components['schemas']['Report'];
 export type ReportResult = components['schemas']['ReportResult'];
-export type ListedFlight = components['schemas']['ListedFlight'];
-export type Mission = components['schemas']['Mission'];
-export type Shift = components['schemas']['Shift'];
-export type ShiftRequest = components['schemas']['ShiftRequest'];
-export type InsideList = components['schemas']['InsideList'];
-export type OutrankingList = components['schemas']['OutrankingList'];
-export type PadList = components['schemas']['PadList'];
-export type PadRequest = components['schemas']['PadRequest'];
 export type WebhookList = components['schemas']['WebhookList'];
 export type WebhookMessage = components['schemas']['WebhookMessage'];
 export type WebhookRequest = components['schemas']['WebhookRequest'];
@@ -979,24 +622,15 @@ export type State = components['schemas']['State'];
 export type Volumes = components['schemas']['Volumes'];
 export type Assurance = components['schemas']['Assurance'];
 export type Arrivals = components['schemas']['Arrivals'];
-export type Detour = components['schemas']['Detour'];
-export type Leg = components['schemas']['Leg'];
 export type Flags = components['schemas']['Flags'];
-export type WayOut = components['schemas']['WayOut'];
 export type Problem = components['schemas']['Problem'];
 export type Reservations = components['schemas']['Reservations'];
-export type Point = components['schemas']['Point'];
 export type Route = components['schemas']['Route'];
-export type DetourRequest = components['schemas']['DetourRequest'];
-export type Volume = components['schemas']['Volume'];
-export type ShiftedFlight = components['schemas']['ShiftedFlight'];
-export type KeptFlight = components['schemas']['KeptFlight'];
-export type Inside = components['schemas']['Inside'];
-export type Outranking = components['schemas']['Outranking'];
-export type Pad = components['schemas']['Pad'];
+export type Point = components['schemas']['Point'];
 export type Webhook = components['schemas']['Webhook'];
 export type WebhookData = components['schemas']['WebhookData'];
 export type Admits = components['schemas']['Admits'];
+export type Volume = components['schemas']['Volume'];
 export type Flag = components['schemas']['Flag'];
 export type WebhookFailure = components['schemas']['WebhookFailure'];
 export type $defs = Record<string, never>;

@@ -64,19 +64,6 @@ await test("a busy node is not left, however slow the link", async () => {
   }
 });
 
-await test("a node that answers calls but no probe is not left", async () => {
-  let sent = 0;
-  const send: typeof fetch = async (input, init) => {
-    const url = new URL(new Request(input).url);
-    if (url.pathname !== "/healthz") await wait(400 + 40 * ++sent, init?.signal);
-    else if (url.host === "a.invalid") await wait(3_600_000, init?.signal);
-    return new Response("{}");
-  };
-  const sky = new Client(["https://a.invalid", "https://b.invalid"], "token", { fetch: send });
-  await simulate(Promise.all(Array.from({ length: 30 }, () => sky.end("f"))));
-  assert.equal(sent, 30);
-});
-
 await test("a burst is sent once, and holds up no report", async () => {
   let sent = 0, busy = 0;
   const send: typeof fetch = async (_, init) => {

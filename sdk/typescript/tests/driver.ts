@@ -13,31 +13,17 @@ function run(line: string): Promise<unknown> {
     change: () => sky.change(id, token, body),
     activate: () => sky.activate(id),
     declare: () => sky.declare(id, body),
-    exit: () => sky.exit(id, body),
     end: () => sky.end(id),
     cancel: () => sky.cancel(id),
     flight: () => sky.flight(id),
     check: () => sky.check(body),
     query: () => sky.query(body),
-    putPad: () => sky.putPad(id, body),
-    deletePad: () => sky.deletePad(id),
-    pads: () => sky.pads(),
-    inside: () => sky.inside(id),
-    outrankings: () => sky.outrankings(),
-    reportWithPasses: () => sky.reportWithPasses(body),
     reportAll: () => sky.reportAll(body),
     async flights() {
       const found = [];
       for await (const flight of sky.flights()) found.push(flight);
       return found;
     },
-    async acceptedIn() {
-      const found = [];
-      for await (const flight of sky.flightsBriefly({ state: ["accepted"], circle: body })) found.push(flight);
-      return found;
-    },
-    shift: () => sky.shift(id, body),
-    mission: () => sky.mission(id, "plan"),
     watch: () => ((stream = sky.watch(body)), next()),
     watchFlights: () => ((stream = sky.watchFlights()), next()),
     next,

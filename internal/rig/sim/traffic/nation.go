@@ -60,14 +60,12 @@ func metroShare(metro int) float64 {
 	return (1 - largestShare) / float64(1+metro) / rest
 }
 
-func metroSideM(metro int) float64 { return largestSideM * math.Sqrt(metroShare(metro)/largestShare) }
-
-// NewNation returns the nation at a scale. A provider files flights all over its metros, and not only in its own districts.
+// NewNation returns the nation at a scale. Who files a flight has nothing to do with whose region it is in.
 func NewNation(providers int, scale float64, seed uint64, first time.Time) (*Country, error) {
 	centres, metros, shares := metroCentres(), make([]*Metro, nationMetros), make([][]float64, nationMetros)
 	for i, centre := range centres {
 		share, salt := metroShare(i), mix(uint64(i))
-		m, err := NewMetro(quarters(centre, metroSideM(i)), NationPeaks*scale*share, seed+salt, first)
+		m, err := NewMetro(quarters(centre, largestSideM*math.Sqrt(share/largestShare)), NationPeaks*scale*share, seed+salt, first)
 		if err != nil {
 			return nil, err
 		}

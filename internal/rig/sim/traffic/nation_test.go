@@ -2,14 +2,12 @@ package traffic
 
 import (
 	"fmt"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/paulmach/orb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -32,43 +30,32 @@ func TestTheNationsMetrosAndProvidersAreUneven(t *testing.T) {
 	require.InDelta(t, 1, total, 1e-9)
 }
 
-func nationBorders(t *testing.T, providers int) *geo.Regions {
-	var pact charter.Charter
-	for i, polygons := range NationRegions(providers) {
-		require.NotEmpty(t, polygons, "provider %d of %d", i, providers)
-		pact.Providers = append(pact.Providers, charter.Provider{ID: fmt.Sprint(i), Region: polygons[0], MorePolygons: polygons[1:]})
-	}
-	regions, err := geo.NewRegions(pact.Outlines())
-	require.NoError(t, err)
-	return regions
-}
-
-func TestEveryDistrictBelongsToAProviderThatServesItsMetro(t *testing.T) {
+func TestAnyNumberOfProvidersHaveRegionsAndFifteenCoverEveryMetro(t *testing.T) {
 	for _, providers := range []int{1, 2, 3, 4, 5, 6, 7, 10, NationProviders, 25, 26, 100, 128} {
-		regions := nationBorders(t, providers)
-		for metro, centre := range metroCentres() {
-			for _, way := range []orb.Point{{1, 1}, {-1, 1}, {-1, -1}, {1, -1}} {
-				holder, err := strconv.Atoi(regions.At(geo.LngLat{Lng: centre.Lon() + way[0]/10, Lat: centre.Lat() + way[1]/10}))
-				require.NoError(t, err)
-				require.Positive(t, marketOf(metro, providers)[holder])
+		var outlines []geo.Region
+		for i, ring := range NationRegions(providers) {
+			outlines = append(outlines, geo.Region{ID: fmt.Sprint(i)})
+			for _, at := range ring {
+				outlines[i].Polygon = append(outlines[i].Polygon, geo.LngLat{Lng: at[0], Lat: at[1]})
 			}
 		}
-	}
-}
-
-func TestOneOfTheNationsPlansInFiveCrossesABorder(t *testing.T) {
-	c, err := NewNation(NationProviders, 0.02, 1, first)
-	require.NoError(t, err)
-	regions, plans, crossing := nationBorders(t, NationProviders), 0.0, 0.0
-	for _, m := range c.Metros {
-		s, err := m.Schedule(t.Context(), Mix{Seed: 1, LiveVolumes: int(60_000 * m.Share)})
+		require.Len(t, outlines, providers)
+		regions, err := geo.NewRegions(outlines)
 		require.NoError(t, err)
-		for _, w := range s.Preload {
-			plans, crossing = plans+1, crossing+one(len(regions.Legs(w.Plan)) > 1)
+		covered, split := 0, 0
+		for _, centre := range metroCentres() {
+			holders := map[string]bool{}
+			for _, way := range []orb.Point{{1, 1}, {-1, 1}, {-1, -1}, {1, -1}} {
+				holders[regions.At(geo.LngLat{Lng: centre.Lon() + way[0]/10, Lat: centre.Lat() + way[1]/10})] = true
+			}
+			covered, split = covered+int(one(!holders[""])), split+int(one(len(holders) > 1))
+		}
+		t.Logf("%d providers cover %d metros, and borders cross %d", providers, covered, split)
+		if providers >= NationProviders {
+			require.Equal(t, nationMetros, covered)
+			require.Greater(t, split, nationMetros/2)
 		}
 	}
-	t.Logf("%v of %v plans cross", crossing, plans)
-	require.InDelta(t, 0.2, crossing/plans, 0.03)
 }
 
 func TestAWeatherHoldPutsOffBookedFlightsAndSomeCorridorsJoinMetros(t *testing.T) {

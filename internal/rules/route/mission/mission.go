@@ -38,10 +38,6 @@ type Mission struct {
 	ReturnAltitudeM *float64
 	// Unprojected says that legs may be straight in longitude and latitude, and not great circles.
 	Unprojected bool
-
-	// plan is the text of the .plan that it was read from, or "". changed says that the items are no longer those.
-	plan    string
-	changed bool
 }
 
 // Flyers is a set of kinds of aircraft, each with its autopilot.
@@ -100,7 +96,6 @@ const (
 	ConditionYaw        = 115
 	DoJump              = 177
 	DoChangeSpeed       = 178
-	DoSprayer           = 216
 	DoSetHome           = 179
 	DoLandStart         = 189
 	DoParachute         = 208
@@ -129,9 +124,6 @@ type Item struct {
 	LingerS float64
 	// OrSpeedMS, if it is not zero, is a speed that a DoChangeSpeed may set in place of its own.
 	OrSpeedMS float64
-
-	// written is nil unless the item is a row of a file.
-	written *row
 }
 
 // Reference is what an altitude is measured from.
@@ -194,7 +186,7 @@ func (m *Mission) addRally(it Item) error {
 
 // mavlinkItem makes an item from its seven parameters, which are NaN where null.
 func mavlinkItem(name string, id, command, frame int, params [7]float64) Item {
-	it := Item{Name: name, ID: id, Command: command, written: &row{frame, params}}
+	it := Item{Name: name, ID: id, Command: command}
 	switch frame {
 	case 0, 5:
 		it.Reference = Sea

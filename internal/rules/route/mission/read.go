@@ -30,7 +30,7 @@ func Read(content, pick string) (*Mission, error) {
 		}
 		content = inside
 	}
-	text, err := textOf(content)
+	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content)
 	if err != nil || strings.Contains(text, "\x00") {
 		return nil, errors.New("is not text in UTF-8, or in UTF-16 with a byte-order mark; save it as UTF-8")
 	}
@@ -49,11 +49,6 @@ func Read(content, pick string) (*Mission, error) {
 	default:
 		return readLitchi(text)
 	}
-}
-
-func textOf(content string) (string, error) {
-	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content)
-	return text, err
 }
 
 var errUnknownFormat = errors.New(`is not a QGroundControl .plan, a Mission Planner .waypoints (first line "QGC WPL 110"), ` +

@@ -31,16 +31,9 @@ func (c *command) note(r *Result) {
 		m.index.NoteEcho(c.party, index.Echo{ID: c.id, Undoes: index.UndoesRefusal}, r.Passed)
 		m.index.NoteEcho(c.party, index.Echo{ID: c.id, Undoes: index.UndoesRefusal, Request: fingerprint(c.Command)}, r.Passed)
 	}
-	if c.deletes() && (r.Outcome == Done || r.Outcome == NotFound) {
+	if (c.GetDeleteReference() != nil || c.GetDeleteSubscription() != nil) && (r.Outcome == Done || r.Outcome == NotFound) {
 		m.index.NoteEcho(c.party, index.Echo{ID: c.id, Undoes: index.UndoesWithdrawal}, r.Passed)
 	}
-}
-
-func (c *command) deletes() bool {
-	if write := c.GetWriteRemote(); write != nil {
-		return write.Extent == nil
-	}
-	return c.GetDeleteReference() != nil || c.GetDeleteSubscription() != nil
 }
 
 // Undoes says what a command of this provider's might undo, by the verdicts that this node

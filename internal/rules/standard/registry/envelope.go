@@ -36,7 +36,8 @@ func extentOf(p *geo.Plan) extent {
 }
 
 func fromWire(x *wire.Extent) extent {
-	return extent{x.Box(), x.GetFloorM(), x.GetCeilingM(), x.GetStart(), x.GetEnd()}
+	box := geo.Box{West: x.GetWest(), Width: x.GetWidth(), South: x.GetSouth(), North: x.GetNorth()}
+	return extent{box, x.GetFloorM(), x.GetCeilingM(), x.GetStart(), x.GetEnd()}
 }
 
 func (x extent) wire() *wire.Extent {

@@ -1,7 +1,6 @@
 // Package registry is the replicated state behind the ASTM F3548 API. It wraps
 // the index, which still holds every volume and judges every conflict, and adds
 // what only the standard needs: managers, URLs, subscriptions and availability.
-// It also carries the records of Remote ID (remote.go).
 //
 // A node's log is applied to a [Machine]. A native command passes straight through to the index. A
 // standard command pays the index's toll and passes its fence. The registry then checks the standard's
@@ -95,7 +94,7 @@ func (m *Machine) HasListener() bool { return m.listener.Load() != nil }
 
 // interrupt comes before the state is replaced. It drops the listener, since changes are about to be skipped, or replayed although they are no news.
 func (m *Machine) interrupt() {
-	m.replaced.add(m.state.Load())
+	m.replaced.add(m.state.Load().tally)
 	if listener := m.listener.Swap(nil); listener != nil {
 		(*listener)(News{Interrupted: true})
 	}
@@ -184,7 +183,7 @@ func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
 func (m *Machine) Apply(party string, command any) (result any) {
 	l := m.trail.begin()
 	defer l.applied.Done()
-	s, before := m.state.Load(), m.index.Now()
+	s := m.state.Load()
 	switch standard, ok := command.(*prepared); {
 	case !ok:
 		result = m.index.Apply(party, command)
@@ -195,9 +194,6 @@ func (m *Machine) Apply(party string, command any) (result any) {
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())
-	if m.index.Now() != before { // Only a command that moves pool time pays for this, so no clearance does.
-		m.sweepRemote(s)
-	}
 	m.fill(l)
 	return result
 }
@@ -260,14 +256,6 @@ func (c *command) prepare() step {
 	case *wire.Command_SkipIndex:
 		if !c.former {
 			return c.skipIndex
-		}
-	case *wire.Command_PutHeartbeat:
-		if !c.before4 {
-			return c.putHeartbeat(action.PutHeartbeat)
-		}
-	case *wire.Command_WriteRemote:
-		if !c.before4 {
-			return c.writeRemote(action.WriteRemote)
 		}
 	}
 	return answer(refuse(Invalid, "the command is of a newer format"))

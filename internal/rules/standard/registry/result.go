@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/airpact/airpact/internal/rules/index"
-	"github.com/airpact/airpact/internal/rules/standard/remoteid"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 )
 
@@ -54,7 +53,6 @@ const (
 	Conflict  Outcome = http.StatusConflict
 	Down      Outcome = http.StatusPreconditionFailed
 	TooLarge  Outcome = http.StatusRequestEntityTooLarge
-	TooMany   Outcome = http.StatusTooManyRequests
 	// Again means "not this attempt": build the command anew if its client still waits.
 	Again Outcome = http.StatusServiceUnavailable
 )
@@ -70,11 +68,10 @@ type Result struct {
 	Unpaid bool
 	// Work is as in index.Verdict.
 	Work time.Duration
-	// One of the next four is what was written or deleted.
+	// One of the next three is what was written or deleted.
 	Reference    *Reference
 	Subscription *Subscription
 	Status       *Status
-	Remote       *remoteid.Record
 	// Audience is whom to notify of a reference. Only its provider's nodes have it.
 	// For a deleted subscription, it holds the last count.
 	Audience *tally.Audience

@@ -15,32 +15,25 @@ import (
 // skipIndex gives a provider no new power, since any of its wide changes is counted as widely.
 func (c *command) skipIndex(s *state) *Result {
 	if s.subscriptions.Len() > 0 {
-		skip(s.tally)
-	}
-	if remote := s.remote.Tally(); remote != nil {
-		skip(remote)
+		world := geo.Box{}.Grown(math.MaxFloat64)
+		s.tally.Change(tally.Scope{Box: world, Start: geo.Always, End: geo.Forever, Topics: tally.Intents | tally.Constraints}, world, nil)
 	}
 	return &Result{Outcome: Done}
 }
 
-func skip(t *tally.Tally) {
-	world := geo.Box{}.Grown(math.MaxFloat64)
-	t.Change(tally.Scope{Box: world, Start: geo.Always, End: geo.Forever, Topics: tally.Intents | tally.Constraints}, world, nil)
-}
-
 // Counts is the notification indices of a state that has been replaced.
-type Counts struct{ tally, remote *tally.Tally }
+type Counts struct{ tally *tally.Tally }
 
 type replaced struct {
 	mu     sync.Mutex
 	counts []Counts
 }
 
-func (r *replaced) add(s *state) {
+func (r *replaced) add(t *tally.Tally) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if counts := (Counts{s.tally, s.remote.Tally()}); counts != (Counts{}) {
-		r.counts = append(r.counts, counts)
+	if t != nil {
+		r.counts = append(r.counts, Counts{t})
 	}
 }
 
@@ -58,7 +51,5 @@ func (m *Machine) Behind(was Counts) bool {
 	s.mu.RLock()
 	now := s.tally
 	s.mu.RUnlock()
-	return behind(now, was.tally) || behind(s.remote.Tally(), was.remote)
+	return now != nil && now.Behind(was.tally)
 }
-
-func behind(now, was *tally.Tally) bool { return now != nil && was != nil && now.Behind(was) }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/index"
-	"github.com/airpact/airpact/internal/rules/standard/remoteid"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
@@ -19,8 +18,8 @@ import (
 // A snapshot is the index's own if there has never been a record. Otherwise it is:
 //
 //	magic, format u8, the index's hash
-//	each record after its length u16: statuses, subscriptions, references, tombstones, strays, heartbeats, Remote ID; then a length of 0
-//	u8, with 1 set if F3548's tally follows, and 2 if Remote ID's does; then those
+//	each record after its length u16: statuses, subscriptions, references, tombstones, strays; then a length of 0
+//	1 and the tally, or 0
 //	the index's snapshot
 //
 // No snapshot of the index starts with magic, which would be a length past its limit.
@@ -44,12 +43,7 @@ func (s *state) hash(ofIndex [32]byte) [32]byte {
 		counts = s.tally.Hash()
 	}
 	records := s.sum.Sum()
-	parts := [][]byte{[]byte(magic), {snapshotFormat}, ofIndex[:], records[:], counts[:]}
-	if remote := s.remote.Tally(); remote != nil { // Without it, the hash is that of releases that had no Remote ID.
-		remoteCounts := remote.Hash()
-		parts = append(parts, remoteCounts[:])
-	}
-	return sha256.Sum256(bytes.Join(parts, nil))
+	return sha256.Sum256(bytes.Join([][]byte{[]byte(magic), {snapshotFormat}, ofIndex[:], records[:], counts[:]}, nil))
 }
 
 // Snapshot implements replica.Machine.
@@ -62,13 +56,9 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 	ofIndex := m.index.Hash()
 	statuses, subscriptions, references := s.statuses.frozen(s), s.subscriptions.frozen(s), s.references.frozen(s)
 	tombstones, strays := s.tombstones.frozen(s), s.strays.frozen(s)
-	heartbeats, remote := s.heartbeats.frozen(s), s.remote.All()
-	var tallies byte
-	var writeTallies []func(io.Writer) error
-	for bit, t := range []*tally.Tally{s.tally, s.remote.Tally()} {
-		if t != nil {
-			tallies, writeTallies = tallies|1<<bit, append(writeTallies, t.Snapshot())
-		}
+	hasTally, writeTally := byte(0), func(io.Writer) error { return nil }
+	if s.tally != nil {
+		hasTally, writeTally = 1, s.tally.Snapshot()
 	}
 	return func(w io.Writer) error {
 		out := bufio.NewWriterSize(w, 64<<10)
@@ -78,15 +68,8 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 		references.write(out)
 		tombstones.write(out)
 		strays.write(out)
-		heartbeats.write(out)
-		remote(func(r *remoteid.Record) bool { return writeRecord(out, r.Stored()) })
-		_, _ = out.Write([]byte{0, 0, tallies})
-		for _, writeTally := range writeTallies {
-			if err := writeTally(out); err != nil {
-				return err
-			}
-		}
-		if err := out.Flush(); err != nil {
+		_, _ = out.Write([]byte{0, 0, hasTally})
+		if err := errors.Join(writeTally(out), out.Flush()); err != nil {
 			return err
 		}
 		return writeIndex(w)
@@ -94,13 +77,11 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 }
 
 func (t table[T]) write(out *bufio.Writer) {
-	t.Scan(func(r row[T]) bool { return writeRecord(out, r.value.record()) })
-}
-
-func writeRecord(out *bufio.Writer, r *wire.Record) (ok bool) {
-	data, _ := r.MarshalVT() // A generated message always encodes.
-	_, err := out.Write(append(le.AppendUint16(out.AvailableBuffer(), uint16(len(data))), data...))
-	return err == nil
+	t.Scan(func(r row[T]) bool {
+		data, _ := r.value.record().MarshalVT() // A generated message always encodes.
+		_, err := out.Write(append(le.AppendUint16(out.AvailableBuffer(), uint16(len(data))), data...))
+		return err == nil
+	})
 }
 
 // Restore implements replica.Machine. The snapshot may come from a rival: on any
@@ -143,14 +124,9 @@ func (s *state) read(in *bufio.Reader) (ofIndex [32]byte, err error) {
 			return ofIndex, errors.Join(errEncoding, err)
 		}
 	}
-	tallies, err := in.ReadByte()
-	if tallies&1 != 0 {
+	hasTally, err := in.ReadByte()
+	if hasTally == 1 {
 		s.tally, err = tally.Read(in)
-	}
-	if tallies&2 != 0 && err == nil {
-		var remote *tally.Tally
-		remote, err = tally.Read(in)
-		s.remote.SetTally(remote)
 	}
 	return head.OfIndex, err
 }
@@ -172,10 +148,6 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 		s.statuses.put(s, StatusID(record.GetStatus().Uss), &Status{record.GetStatus()})
 	case record.GetSubscription() != nil:
 		s.subscriptions.put(s, id, &Subscription{id, record.GetSubscription()})
-	case record.GetHeartbeat() != nil:
-		s.heartbeats.put(s, HeartbeatID(record.GetHeartbeat().Node), &heartbeat{record.GetHeartbeat()})
-	case record.GetRemote().GetExtent() != nil:
-		s.remote.Load(&remoteid.Record{ID: id, RemoteRecord: record.GetRemote()})
 	case len(r.GetSubscription()) == len(id):
 		s.references.put(s, id, &Reference{
 			Entry: &index.Entry{ID: id}, Manager: r.Manager, URL: r.Url, Suffix: r.OvnSuffix, spentSuffix: r.SpentSuffix, Revision: r.Version,

@@ -11,7 +11,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/space"
-	"github.com/airpact/airpact/internal/rules/standard/remoteid"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
@@ -36,8 +35,6 @@ type state struct {
 
 	tally *tally.Tally // nil until there has been a subscription
 
-	remote *remoteid.State // Its records are in sum.
-
 	// mu guards tally's pointer and the rest. Native commands take it only to expire something here.
 	mu            sync.RWMutex
 	references    table[*Reference]
@@ -45,7 +42,6 @@ type state struct {
 	statuses      table[*Status]
 	tombstones    table[*tombstone]
 	strays        table[*stray]
-	heartbeats    table[*heartbeat]
 	dependents    *btree.BTreeG[dependent]
 	envelopes     space.Index[*Reference]
 }
@@ -62,26 +58,14 @@ type dependent struct{ subscription, intent index.ID }
 var noLocks = btree.Options{NoLocks: true}
 
 func newState() *state {
-	s := &state{
+	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
-		strays: newTable[*stray](), heartbeats: newTable[*heartbeat](),
+		strays:    newTable[*stray](),
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
 			return cmp.Or(a.subscription.Compare(b.subscription), a.intent.Compare(b.intent)) < 0
 		}, noLocks),
-	}
-	s.remote = remoteid.New(s.hashRecord)
-	return s
-}
-
-// hashRecord puts a record in the hash, or takes it out.
-func (s *state) hashRecord(r *wire.Record, comes bool) {
-	s.used = true
-	if comes {
-		s.sum.Add(digest(r))
-	} else {
-		s.sum.Remove(digest(r))
 	}
 }
 
@@ -118,10 +102,10 @@ func (t table[T]) put(s *state, id index.ID, value T) {
 		old, _ = t.Delete(row[T]{id: id})
 	} else {
 		old, _ = t.Set(row[T]{id, value})
-		s.hashRecord(value.record(), true)
+		s.sum.Add(digest(value.record()))
 	}
 	if old.value != none {
-		s.hashRecord(old.value.record(), false)
+		s.sum.Remove(digest(old.value.record()))
 	}
 }
 

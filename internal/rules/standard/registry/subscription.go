@@ -126,27 +126,15 @@ func (c *command) presentSubscription(s *state, absent Outcome) (*Subscription, 
 		return nil, nil
 	case old == nil:
 		return nil, refuse(absent, "there is no subscription with this id")
-	default:
-		return old, c.mayReplace("subscription", old.Provider, old.Manager, old.Version, Conflict)
-	}
-}
-
-// mayReplace refuses a command that is not from a record's manager, or does not name its version.
-func (c *command) mayReplace(name, provider, manager, version string, stale Outcome) *Result {
-	switch {
 	case c.Version == "":
-		return refuse(Conflict, "this id is in use: to change its %s, put the version in the path", name)
-	case !c.owns(provider, manager):
-		return refuse(Forbidden, "this %s has another manager", name)
-	case c.Version != version:
-		return refuse(stale, "the version is not the present one: read it again")
+		return nil, refuse(Conflict, "this id is in use: to change its subscription, put the version in the path")
+	case !c.owns(old.Provider, old.Manager):
+		return nil, refuse(Forbidden, "this subscription has another manager")
+	case c.Version != old.Version:
+		return nil, refuse(Conflict, "the version is not the present one: read it again")
+	default:
+		return old, nil
 	}
-	return nil
-}
-
-// believed brings a proposer's time to within lateness of the pool's.
-func (c *command) believed(now int64) int64 {
-	return min(max(now, c.machine.index.Now()-lateness), c.latest()+lateness)
 }
 
 func (c *command) putSubscription(put *wire.PutSubscription) step {
@@ -166,11 +154,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return tooManySubscriptions(c.party)
 		}
 		x, now := extentOf(area), c.machine.index.Now()
-		var was *wire.Extent
-		if old != nil {
-			was = old.Extent
-		}
-		if refusal := x.settleSubscription(was, c.believed(put.Now)); refusal != nil {
+		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), c.latest()+lateness)); refusal != nil {
 			return refusal
 		}
 		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})
@@ -182,41 +166,27 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 	}
 }
 
-// settleSubscription is settleTimes, with a subscription's limit.
-func (x *extent) settleSubscription(old *wire.Extent, now int64) *Result {
-	if refusal := x.settleTimes(old, now); refusal != nil {
-		return refusal
-	}
-	return checkLife(x.start, x.end)
-}
-
-// checkLife refuses a subscription that gives both its times, and lasts too long.
-func checkLife(start, end int64) *Result {
-	if start != geo.Always && end != geo.Forever && end-start > maxSubscriptionLife {
-		return refuse(Invalid, "extents.time_end: a subscription may last 24 hours")
-	}
-	return nil
-}
-
-// settleTimes fills in the times that a write left out, from the old version if there is one, and checks them.
-func (x *extent) settleTimes(old *wire.Extent, now int64) *Result {
+// settleTimes fills in the times that a subscription left out, and checks them.
+func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 	switch {
 	case x.start == geo.Always && old != nil:
-		x.start = old.Start
+		x.start = old.Extent.Start
 	case x.start == geo.Always:
 		x.start = now
-	case x.start < now-lateness && (old == nil || x.start < old.Start):
+	case x.start < now-lateness && (old == nil || x.start < old.Extent.Start):
 		return refuse(Invalid, "extents.time_start: is over %d minutes ago", lateness/minute)
 	}
 	if x.end == geo.Forever {
 		x.end = x.start + maxSubscriptionLife
 		if old != nil {
-			x.end = old.End
+			x.end = old.Extent.End
 		}
 	}
 	switch {
 	case x.end <= max(x.start, now):
 		return refuse(Invalid, "extents.time_end: must be after the start, and in the future")
+	case x.end-x.start > maxSubscriptionLife:
+		return refuse(Invalid, "extents.time_end: a subscription may last 24 hours")
 	case x.start > now+index.MaxEndAhead:
 		return refuse(Invalid, "extents.time_start: is over a year ahead")
 	}

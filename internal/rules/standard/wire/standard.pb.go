@@ -70,52 +70,6 @@ func (Availability) EnumDescriptor() ([]byte, []int) {
 	return file_standard_proto_rawDescGZIP(), []int{0}
 }
 
-type RemoteKind int32
-
-const (
-	RemoteKind_ServiceArea      RemoteKind = 0
-	RemoteKind_AreaSubscription RemoteKind = 1
-)
-
-// Enum value maps for RemoteKind.
-var (
-	RemoteKind_name = map[int32]string{
-		0: "ServiceArea",
-		1: "AreaSubscription",
-	}
-	RemoteKind_value = map[string]int32{
-		"ServiceArea":      0,
-		"AreaSubscription": 1,
-	}
-)
-
-func (x RemoteKind) Enum() *RemoteKind {
-	p := new(RemoteKind)
-	*p = x
-	return p
-}
-
-func (x RemoteKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RemoteKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_standard_proto_enumTypes[1].Descriptor()
-}
-
-func (RemoteKind) Type() protoreflect.EnumType {
-	return &file_standard_proto_enumTypes[1]
-}
-
-func (x RemoteKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RemoteKind.Descriptor instead.
-func (RemoteKind) EnumDescriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{1}
-}
-
 // Command follows the format byte. Its manager is a subject of the provider that signs it.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -129,8 +83,6 @@ type Command struct {
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// answer_by is as in index.Commit.
 	AnswerBy int64 `protobuf:"varint,11,opt,name=answer_by,json=answerBy,proto3" json:"answer_by,omitempty"`
-	// now is the proposer's time, for write_remote. It is outside the action, which is the same in each try of a request.
-	Now int64 `protobuf:"varint,21,opt,name=now,proto3" json:"now,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Command_PutReference
@@ -141,8 +93,6 @@ type Command struct {
 	//	*Command_LearnPriority
 	//	*Command_Fence
 	//	*Command_SkipIndex
-	//	*Command_WriteRemote
-	//	*Command_PutHeartbeat
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,13 +166,6 @@ func (x *Command) GetNonce() []byte {
 func (x *Command) GetAnswerBy() int64 {
 	if x != nil {
 		return x.AnswerBy
-	}
-	return 0
-}
-
-func (x *Command) GetNow() int64 {
-	if x != nil {
-		return x.Now
 	}
 	return 0
 }
@@ -306,24 +249,6 @@ func (x *Command) GetSkipIndex() *SkipIndex {
 	return nil
 }
 
-func (x *Command) GetWriteRemote() *WriteRemote {
-	if x != nil {
-		if x, ok := x.Action.(*Command_WriteRemote); ok {
-			return x.WriteRemote
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetPutHeartbeat() *Heartbeat {
-	if x != nil {
-		if x, ok := x.Action.(*Command_PutHeartbeat); ok {
-			return x.PutHeartbeat
-		}
-	}
-	return nil
-}
-
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -360,14 +285,6 @@ type Command_SkipIndex struct {
 	SkipIndex *SkipIndex `protobuf:"bytes,14,opt,name=skip_index,json=skipIndex,proto3,oneof"`
 }
 
-type Command_WriteRemote struct {
-	WriteRemote *WriteRemote `protobuf:"bytes,20,opt,name=write_remote,json=writeRemote,proto3,oneof"`
-}
-
-type Command_PutHeartbeat struct {
-	PutHeartbeat *Heartbeat `protobuf:"bytes,22,opt,name=put_heartbeat,json=putHeartbeat,proto3,oneof"`
-}
-
 func (*Command_PutReference) isCommand_Action() {}
 
 func (*Command_DeleteReference) isCommand_Action() {}
@@ -383,10 +300,6 @@ func (*Command_LearnPriority) isCommand_Action() {}
 func (*Command_Fence) isCommand_Action() {}
 
 func (*Command_SkipIndex) isCommand_Action() {}
-
-func (*Command_WriteRemote) isCommand_Action() {}
-
-func (*Command_PutHeartbeat) isCommand_Action() {}
 
 type PutReference struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -897,238 +810,6 @@ func (x *SetAvailability) GetAvailability() Availability {
 	return Availability_Unknown
 }
 
-// WriteRemote creates, replaces or deletes a record of Remote ID.
-type WriteRemote struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  RemoteKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=airpact.f3548.RemoteKind" json:"kind,omitempty"`
-	// extent is absent in a deletion. It has geo.Always and geo.Forever for times that were left out, and no altitudes.
-	Extent        *Extent `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
-	Url           string  `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriteRemote) Reset() {
-	*x = WriteRemote{}
-	mi := &file_standard_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriteRemote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriteRemote) ProtoMessage() {}
-
-func (x *WriteRemote) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriteRemote.ProtoReflect.Descriptor instead.
-func (*WriteRemote) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *WriteRemote) GetKind() RemoteKind {
-	if x != nil {
-		return x.Kind
-	}
-	return RemoteKind_ServiceArea
-}
-
-func (x *WriteRemote) GetExtent() *Extent {
-	if x != nil {
-		return x.Extent
-	}
-	return nil
-}
-
-func (x *WriteRemote) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
-}
-
-type RemoteRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          RemoteKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=airpact.f3548.RemoteKind" json:"kind,omitempty"`
-	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
-	Manager       string                 `protobuf:"bytes,3,opt,name=manager,proto3" json:"manager,omitempty"`
-	Url           string                 `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
-	Version       string                 `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	Extent        *Extent                `protobuf:"bytes,6,opt,name=extent,proto3" json:"extent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RemoteRecord) Reset() {
-	*x = RemoteRecord{}
-	mi := &file_standard_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RemoteRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RemoteRecord) ProtoMessage() {}
-
-func (x *RemoteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RemoteRecord.ProtoReflect.Descriptor instead.
-func (*RemoteRecord) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RemoteRecord) GetKind() RemoteKind {
-	if x != nil {
-		return x.Kind
-	}
-	return RemoteKind_ServiceArea
-}
-
-func (x *RemoteRecord) GetProvider() string {
-	if x != nil {
-		return x.Provider
-	}
-	return ""
-}
-
-func (x *RemoteRecord) GetManager() string {
-	if x != nil {
-		return x.Manager
-	}
-	return ""
-}
-
-func (x *RemoteRecord) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
-}
-
-func (x *RemoteRecord) GetVersion() string {
-	if x != nil {
-		return x.Version
-	}
-	return ""
-}
-
-func (x *RemoteRecord) GetExtent() *Extent {
-	if x != nil {
-		return x.Extent
-	}
-	return nil
-}
-
-type Heartbeat struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	At     int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	// next_before is 0 if no next one is promised.
-	NextBefore int64 `protobuf:"varint,4,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
-	// A record has these from its command's signer and manager.
-	Provider      string `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
-	Reporter      string `protobuf:"bytes,6,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Heartbeat) Reset() {
-	*x = Heartbeat{}
-	mi := &file_standard_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Heartbeat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Heartbeat) ProtoMessage() {}
-
-func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
-func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Heartbeat) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *Heartbeat) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *Heartbeat) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetNextBefore() int64 {
-	if x != nil {
-		return x.NextBefore
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetProvider() string {
-	if x != nil {
-		return x.Provider
-	}
-	return ""
-}
-
-func (x *Heartbeat) GetReporter() string {
-	if x != nil {
-		return x.Reporter
-	}
-	return ""
-}
-
 // Record is one element of the state. In a snapshot, records come in order of kind, then id.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1138,8 +819,6 @@ type Record struct {
 	//	*Record_Reference
 	//	*Record_Subscription
 	//	*Record_Status
-	//	*Record_Remote
-	//	*Record_Heartbeat
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1147,7 +826,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_standard_proto_msgTypes[13]
+	mi := &file_standard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +838,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[13]
+	mi := &file_standard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +851,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{13}
+	return file_standard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetId() []byte {
@@ -1216,24 +895,6 @@ func (x *Record) GetStatus() *Status {
 	return nil
 }
 
-func (x *Record) GetRemote() *RemoteRecord {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_Remote); ok {
-			return x.Remote
-		}
-	}
-	return nil
-}
-
-func (x *Record) GetHeartbeat() *Heartbeat {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_Heartbeat); ok {
-			return x.Heartbeat
-		}
-	}
-	return nil
-}
-
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -1250,23 +911,11 @@ type Record_Status struct {
 	Status *Status `protobuf:"bytes,4,opt,name=status,proto3,oneof"`
 }
 
-type Record_Remote struct {
-	Remote *RemoteRecord `protobuf:"bytes,5,opt,name=remote,proto3,oneof"`
-}
-
-type Record_Heartbeat struct {
-	Heartbeat *Heartbeat `protobuf:"bytes,6,opt,name=heartbeat,proto3,oneof"`
-}
-
 func (*Record_Reference) isRecord_Kind() {}
 
 func (*Record_Subscription) isRecord_Kind() {}
 
 func (*Record_Status) isRecord_Kind() {}
-
-func (*Record_Remote) isRecord_Kind() {}
-
-func (*Record_Heartbeat) isRecord_Kind() {}
 
 // Reference is what the standard keeps about an entry of the index.
 type Reference struct {
@@ -1288,7 +937,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_standard_proto_msgTypes[14]
+	mi := &file_standard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +949,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[14]
+	mi := &file_standard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +962,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{14}
+	return file_standard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reference) GetManager() string {
@@ -1389,7 +1038,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_standard_proto_msgTypes[15]
+	mi := &file_standard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1050,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[15]
+	mi := &file_standard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1063,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{15}
+	return file_standard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Extent) GetWest() uint32 {
@@ -1489,7 +1138,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_standard_proto_msgTypes[16]
+	mi := &file_standard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1150,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[16]
+	mi := &file_standard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1163,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{16}
+	return file_standard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Subscription) GetProvider() string {
@@ -1586,7 +1235,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_standard_proto_msgTypes[17]
+	mi := &file_standard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1247,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[17]
+	mi := &file_standard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1260,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{17}
+	return file_standard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Status) GetUss() string {
@@ -1646,15 +1295,14 @@ var File_standard_proto protoreflect.FileDescriptor
 
 const file_standard_proto_rawDesc = "" +
 	"\n" +
-	"\x0estandard.proto\x12\rairpact.f3548\"\xe5\x06\n" +
+	"\x0estandard.proto\x12\rairpact.f3548\"\xd1\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05basis\x18\x01 \x01(\x04R\x05basis\x12\x18\n" +
 	"\amanager\x18\x02 \x01(\tR\amanager\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1b\n" +
-	"\tanswer_by\x18\v \x01(\x03R\banswerBy\x12\x10\n" +
-	"\x03now\x18\x15 \x01(\x03R\x03now\x12B\n" +
+	"\tanswer_by\x18\v \x01(\x03R\banswerBy\x12B\n" +
 	"\rput_reference\x18\x06 \x01(\v2\x1b.airpact.f3548.PutReferenceH\x00R\fputReference\x12K\n" +
 	"\x10delete_reference\x18\a \x01(\v2\x1e.airpact.f3548.DeleteReferenceH\x00R\x0fdeleteReference\x12K\n" +
 	"\x10put_subscription\x18\b \x01(\v2\x1e.airpact.f3548.PutSubscriptionH\x00R\x0fputSubscription\x12T\n" +
@@ -1664,9 +1312,7 @@ const file_standard_proto_rawDesc = "" +
 	"\x0elearn_priority\x18\f \x01(\v2\x1c.airpact.f3548.LearnPriorityH\x00R\rlearnPriority\x12,\n" +
 	"\x05fence\x18\r \x01(\v2\x14.airpact.f3548.FenceH\x00R\x05fence\x129\n" +
 	"\n" +
-	"skip_index\x18\x0e \x01(\v2\x18.airpact.f3548.SkipIndexH\x00R\tskipIndex\x12?\n" +
-	"\fwrite_remote\x18\x14 \x01(\v2\x1a.airpact.f3548.WriteRemoteH\x00R\vwriteRemote\x12?\n" +
-	"\rput_heartbeat\x18\x16 \x01(\v2\x18.airpact.f3548.HeartbeatH\x00R\fputHeartbeatB\b\n" +
+	"skip_index\x18\x0e \x01(\v2\x18.airpact.f3548.SkipIndexH\x00R\tskipIndexB\b\n" +
 	"\x06action\"\xd7\x02\n" +
 	"\fPutReference\x12\x1e\n" +
 	"\n" +
@@ -1706,33 +1352,12 @@ const file_standard_proto_rawDesc = "" +
 	"\x12DeleteSubscription\"d\n" +
 	"\x0fSetAvailability\x12\x10\n" +
 	"\x03uss\x18\x01 \x01(\tR\x03uss\x12?\n" +
-	"\favailability\x18\x02 \x01(\x0e2\x1b.airpact.f3548.AvailabilityR\favailability\"}\n" +
-	"\vWriteRemote\x12-\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x19.airpact.f3548.RemoteKindR\x04kind\x12-\n" +
-	"\x06extent\x18\x02 \x01(\v2\x15.airpact.f3548.ExtentR\x06extent\x12\x10\n" +
-	"\x03url\x18\x03 \x01(\tR\x03url\"\xce\x01\n" +
-	"\fRemoteRecord\x12-\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x19.airpact.f3548.RemoteKindR\x04kind\x12\x1a\n" +
-	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x18\n" +
-	"\amanager\x18\x03 \x01(\tR\amanager\x12\x10\n" +
-	"\x03url\x18\x04 \x01(\tR\x03url\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\tR\aversion\x12-\n" +
-	"\x06extent\x18\x06 \x01(\v2\x15.airpact.f3548.ExtentR\x06extent\"\xa0\x01\n" +
-	"\tHeartbeat\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x1f\n" +
-	"\vnext_before\x18\x04 \x01(\x03R\n" +
-	"nextBefore\x12\x1a\n" +
-	"\bprovider\x18\x05 \x01(\tR\bprovider\x12\x1a\n" +
-	"\breporter\x18\x06 \x01(\tR\breporter\"\xbf\x02\n" +
+	"\favailability\x18\x02 \x01(\x0e2\x1b.airpact.f3548.AvailabilityR\favailability\"\xce\x01\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x128\n" +
 	"\treference\x18\x02 \x01(\v2\x18.airpact.f3548.ReferenceH\x00R\treference\x12A\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1b.airpact.f3548.SubscriptionH\x00R\fsubscription\x12/\n" +
-	"\x06status\x18\x04 \x01(\v2\x15.airpact.f3548.StatusH\x00R\x06status\x125\n" +
-	"\x06remote\x18\x05 \x01(\v2\x1b.airpact.f3548.RemoteRecordH\x00R\x06remote\x128\n" +
-	"\theartbeat\x18\x06 \x01(\v2\x18.airpact.f3548.HeartbeatH\x00R\theartbeatB\x06\n" +
+	"\x06status\x18\x04 \x01(\v2\x15.airpact.f3548.StatusH\x00R\x06statusB\x06\n" +
 	"\x04kind\"\x8d\x02\n" +
 	"\tReference\x12\x18\n" +
 	"\amanager\x18\x01 \x01(\tR\amanager\x12\x10\n" +
@@ -1771,11 +1396,7 @@ const file_standard_proto_rawDesc = "" +
 	"\aUnknown\x10\x00\x12\n" +
 	"\n" +
 	"\x06Normal\x10\x01\x12\b\n" +
-	"\x04Down\x10\x02*3\n" +
-	"\n" +
-	"RemoteKind\x12\x0f\n" +
-	"\vServiceArea\x10\x00\x12\x14\n" +
-	"\x10AreaSubscription\x10\x01B9Z7github.com/airpact/airpact/internal/rules/standard/wireb\x06proto3"
+	"\x04Down\x10\x02B9Z7github.com/airpact/airpact/internal/rules/standard/wireb\x06proto3"
 
 var (
 	file_standard_proto_rawDescOnce sync.Once
@@ -1789,60 +1410,48 @@ func file_standard_proto_rawDescGZIP() []byte {
 	return file_standard_proto_rawDescData
 }
 
-var file_standard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_standard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_standard_proto_goTypes = []any{
 	(Availability)(0),            // 0: airpact.f3548.Availability
-	(RemoteKind)(0),              // 1: airpact.f3548.RemoteKind
-	(*Command)(nil),              // 2: airpact.f3548.Command
-	(*PutReference)(nil),         // 3: airpact.f3548.PutReference
-	(*LearnPriority)(nil),        // 4: airpact.f3548.LearnPriority
-	(*Fence)(nil),                // 5: airpact.f3548.Fence
-	(*SkipIndex)(nil),            // 6: airpact.f3548.SkipIndex
-	(*ImplicitSubscription)(nil), // 7: airpact.f3548.ImplicitSubscription
-	(*DeleteReference)(nil),      // 8: airpact.f3548.DeleteReference
-	(*PutSubscription)(nil),      // 9: airpact.f3548.PutSubscription
-	(*DeleteSubscription)(nil),   // 10: airpact.f3548.DeleteSubscription
-	(*SetAvailability)(nil),      // 11: airpact.f3548.SetAvailability
-	(*WriteRemote)(nil),          // 12: airpact.f3548.WriteRemote
-	(*RemoteRecord)(nil),         // 13: airpact.f3548.RemoteRecord
-	(*Heartbeat)(nil),            // 14: airpact.f3548.Heartbeat
-	(*Record)(nil),               // 15: airpact.f3548.Record
-	(*Reference)(nil),            // 16: airpact.f3548.Reference
-	(*Extent)(nil),               // 17: airpact.f3548.Extent
-	(*Subscription)(nil),         // 18: airpact.f3548.Subscription
-	(*Status)(nil),               // 19: airpact.f3548.Status
+	(*Command)(nil),              // 1: airpact.f3548.Command
+	(*PutReference)(nil),         // 2: airpact.f3548.PutReference
+	(*LearnPriority)(nil),        // 3: airpact.f3548.LearnPriority
+	(*Fence)(nil),                // 4: airpact.f3548.Fence
+	(*SkipIndex)(nil),            // 5: airpact.f3548.SkipIndex
+	(*ImplicitSubscription)(nil), // 6: airpact.f3548.ImplicitSubscription
+	(*DeleteReference)(nil),      // 7: airpact.f3548.DeleteReference
+	(*PutSubscription)(nil),      // 8: airpact.f3548.PutSubscription
+	(*DeleteSubscription)(nil),   // 9: airpact.f3548.DeleteSubscription
+	(*SetAvailability)(nil),      // 10: airpact.f3548.SetAvailability
+	(*Record)(nil),               // 11: airpact.f3548.Record
+	(*Reference)(nil),            // 12: airpact.f3548.Reference
+	(*Extent)(nil),               // 13: airpact.f3548.Extent
+	(*Subscription)(nil),         // 14: airpact.f3548.Subscription
+	(*Status)(nil),               // 15: airpact.f3548.Status
 }
 var file_standard_proto_depIdxs = []int32{
-	3,  // 0: airpact.f3548.Command.put_reference:type_name -> airpact.f3548.PutReference
-	8,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
-	9,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
-	10, // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
-	11, // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
-	4,  // 5: airpact.f3548.Command.learn_priority:type_name -> airpact.f3548.LearnPriority
-	5,  // 6: airpact.f3548.Command.fence:type_name -> airpact.f3548.Fence
-	6,  // 7: airpact.f3548.Command.skip_index:type_name -> airpact.f3548.SkipIndex
-	12, // 8: airpact.f3548.Command.write_remote:type_name -> airpact.f3548.WriteRemote
-	14, // 9: airpact.f3548.Command.put_heartbeat:type_name -> airpact.f3548.Heartbeat
-	7,  // 10: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
-	0,  // 11: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
-	1,  // 12: airpact.f3548.WriteRemote.kind:type_name -> airpact.f3548.RemoteKind
-	17, // 13: airpact.f3548.WriteRemote.extent:type_name -> airpact.f3548.Extent
-	1,  // 14: airpact.f3548.RemoteRecord.kind:type_name -> airpact.f3548.RemoteKind
-	17, // 15: airpact.f3548.RemoteRecord.extent:type_name -> airpact.f3548.Extent
-	16, // 16: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
-	18, // 17: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
-	19, // 18: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
-	13, // 19: airpact.f3548.Record.remote:type_name -> airpact.f3548.RemoteRecord
-	14, // 20: airpact.f3548.Record.heartbeat:type_name -> airpact.f3548.Heartbeat
-	17, // 21: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
-	17, // 22: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
-	0,  // 23: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 0: airpact.f3548.Command.put_reference:type_name -> airpact.f3548.PutReference
+	7,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
+	8,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
+	9,  // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
+	10, // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
+	3,  // 5: airpact.f3548.Command.learn_priority:type_name -> airpact.f3548.LearnPriority
+	4,  // 6: airpact.f3548.Command.fence:type_name -> airpact.f3548.Fence
+	5,  // 7: airpact.f3548.Command.skip_index:type_name -> airpact.f3548.SkipIndex
+	6,  // 8: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
+	0,  // 9: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
+	12, // 10: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
+	14, // 11: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
+	15, // 12: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
+	13, // 13: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
+	13, // 14: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
+	0,  // 15: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_standard_proto_init() }
@@ -1859,24 +1468,20 @@ func file_standard_proto_init() {
 		(*Command_LearnPriority)(nil),
 		(*Command_Fence)(nil),
 		(*Command_SkipIndex)(nil),
-		(*Command_WriteRemote)(nil),
-		(*Command_PutHeartbeat)(nil),
 	}
 	file_standard_proto_msgTypes[1].OneofWrappers = []any{}
-	file_standard_proto_msgTypes[13].OneofWrappers = []any{
+	file_standard_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Reference)(nil),
 		(*Record_Subscription)(nil),
 		(*Record_Status)(nil),
-		(*Record_Remote)(nil),
-		(*Record_Heartbeat)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standard_proto_rawDesc), len(file_standard_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-// Package token makes and checks the access tokens of the ASTM F3548 and F3411 APIs.
+// Package token makes and checks the access tokens of the ASTM F3548 API.
 package token
 
 import (
@@ -22,12 +22,6 @@ const (
 	Arbitration           = "utm.availability_arbitration"
 	ReadVersions          = "interuss.versioning.read_system_versions"
 	ReadPool              = "interuss.pool_status.read"
-	WriteHeartbeat        = "interuss.pool_status.heartbeat.write"
-
-	RemoteService   = "rid.service_provider"
-	RemoteDisplay   = "rid.display_provider"
-	RemoteService19 = "dss.write.identification_service_areas"
-	RemoteDisplay19 = "dss.read.identification_service_areas"
 )
 
 // KeyFile is the key in a node's folder with which it signs its notifications' tokens.

@@ -45,25 +45,21 @@ type Verifier struct {
 	good      *lru.Cache[string, *Caller]
 }
 
-// NewVerifier returns a verifier for a node of the provider. otherURLs are its addresses that the charter does not list.
-func NewVerifier(c *charter.Charter, provider string, published *issuers.Keys, otherURLs ...string) *Verifier {
+// NewVerifier returns a verifier for a node of the provider.
+func NewVerifier(c *charter.Charter, provider string, published *issuers.Keys) *Verifier {
 	v := &Verifier{Charter: c, published: published}
 	v.good, _ = lru.New[string, *Caller](cached) // Only a size below 1 is an error.
 	for _, issuer := range c.Standard.Issuers {
 		key, _ := issuers.ParseKey(issuer.PublicKeyPEM)
 		v.keys = append(v.keys, key)
 	}
-	urls := slices.Clone(otherURLs)
 	if p := c.Provider(provider); p != nil {
 		for _, n := range p.Nodes {
-			urls = append(urls, n.URL)
-		}
-	}
-	for _, address := range urls {
-		if u, err := url.Parse(address); err == nil && u.Host != "" {
-			v.hosts = append(v.hosts, u.Hostname())
-			if addr, err := netip.ParseAddr(u.Hostname()); err == nil && addr.IsLoopback() {
-				v.hosts = append(v.hosts, "localhost")
+			if u, err := url.Parse(n.URL); err == nil {
+				v.hosts = append(v.hosts, u.Hostname())
+				if addr, err := netip.ParseAddr(u.Hostname()); err == nil && addr.IsLoopback() {
+					v.hosts = append(v.hosts, "localhost")
+				}
 			}
 		}
 	}

@@ -38,8 +38,6 @@ class Call:
     params: dict[str, str] = field(default_factory=dict)
     headers: dict[str, str] = field(default_factory=dict)
     streams: bool = False
-    bearer: str | None = None
-    """Is sent in place of the client's own credential."""
 
     @property
     def writes(self) -> bool:
@@ -48,8 +46,7 @@ class Call:
     @property
     def is_urgent(self) -> bool:
         """Says whether it is for a drone in the air, and so must not wait behind a burst of filings."""
-        endings = ("/positions", "/positions/passes", "/declare", "/exit")
-        return self.streams or "If-Match" in self.headers or self.path.endswith(endings)
+        return self.streams or "If-Match" in self.headers or self.path.endswith(("/positions", "/declare"))
 
 
 class _Tries:
@@ -179,8 +176,7 @@ class Caller:
         try:
             async with self.nodes.patience(node, ATTEMPT_S):
                 while True:
-                    bearer = self._token() if call.bearer is None else call.bearer
-                    tries.headers["Authorization"] = f"Bearer {bearer.strip()}".strip()
+                    tries.headers["Authorization"] = f"Bearer {self._token().strip()}".strip()
                     if call.writes:
                         tries.headers["Airpact-Basis"] = str(self._basis.get())
                     url = httpx.URL(node.url + call.path).copy_merge_params(call.params)

@@ -6,7 +6,6 @@ import ssl
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import replace
-from datetime import datetime
 from typing import Any, Self, TypedDict, Unpack
 from urllib.parse import quote
 
@@ -20,30 +19,16 @@ from ._nodes import now
 from .types import (
     Area,
     Change,
-    Circle,
     Conformance,
     Declaration,
-    ExitRequest,
     Flight,
     FlightNews,
-    Inside,
-    InsideList,
-    ListedFlight,
-    Mission,
     Obstacles,
-    Outranking,
-    OutrankingList,
-    Pad,
-    PadList,
-    PadRequest,
-    PassReport,
     Plan,
     Position,
     QueryResult,
     Report,
     ReportResult,
-    Shift,
-    ShiftRequest,
 )
 
 MAX_REPORTS = 1000
@@ -64,45 +49,14 @@ class Options(TypedDict, total=False):
     """Replaces the client's own connections."""
 
 
-class Where(TypedDict, total=False):
-    """Chooses the flights that meet all that it gives."""
-
-    state: list[str]
-    flag: list[str]
-    """Reasons, such as "restriction", or else "any" or "none"."""
-    circle: Circle
-    polygon: Sequence[Sequence[float]]
-    start: datetime
-    end: datetime
-    """A flight must have a volume that is in the circle or the polygon at some time from start until end."""
-
-
-def _listing(live: bool, volumes: bool, where: Where) -> dict[str, str]:
-    if unknown := where.keys() - Where.__optional_keys__:
-        raise TypeError(f"unknown filters: {', '.join(sorted(unknown))}")
-
-    def text(value: object) -> str:
-        match value:
-            case Circle():
-                return text([value.center, value.radius_m])
-            case datetime():
-                return value.isoformat()
-            case [*items]:
-                return ",".join(map(text, items))
-        return str(value).lower()
-
-    given = {**where, **({"live": True} if live else {}), **({} if volumes else {"volumes": False})}
-    return {name: text(value) for name, value in given.items()}
-
-
 def _wire(model: BaseModel) -> Any:
-    return model.model_dump(mode="json", exclude_none=True, by_alias=True)
+    return model.model_dump(mode="json", exclude_none=True)
 
 
-def _flight_path(name: str, action: str = "", kind: str = "flight") -> str:
+def _flight_path(name: str, action: str = "") -> str:
     if name in ("", ".", ".."):  # The address would be that of another call.
-        raise ValueError(f"{name!r} is not a {kind}'s id")
-    return f"/v1/{kind}s/" + quote(name, safe="") + action
+        raise ValueError(f"{name!r} is not a flight's id")
+    return "/v1/flights/" + quote(name, safe="") + action
 
 
 def _if_match(token: str | None) -> dict[str, str]:
@@ -164,11 +118,6 @@ class AsyncClient:
         """Says that a flight in the air has left its plan, or is back inside it."""
         return await self._flight(Call("POST", _flight_path(flight, "/declare"), _wire(declaration)))
 
-    async def exit(self, flight: str, wish: ExitRequest | None = None) -> Flight:
-        """Replaces the plan of a caught drone by its way out. The answer's `way_out` says what to fly."""
-        body = _wire(wish or ExitRequest())
-        return await self._flight(Call("POST", _flight_path(flight, "/exit"), body, self._demand))
-
     async def end(self, flight: str) -> Flight:
         """Ends a flight whose drone has landed, and frees the rest of its sky."""
         return await self._flight(Call("POST", _flight_path(flight, "/end")))
@@ -181,25 +130,13 @@ class AsyncClient:
         """Reads a flight, with its details and flags."""
         return await self._flight(Call("GET", _flight_path(flight)))
 
-    async def flights(self, live: bool = False, **where: Unpack[Where]) -> AsyncGenerator[Flight, None]:
+    async def flights(self, live: bool = False) -> AsyncGenerator[Flight, None]:
         """Yields your flights. After the last, it raises AirpactError if the provider cannot tell whose some are."""
-        async for flight in self._list(_listing(live, True, where)):
-            yield Flight.model_validate(flight)
-
-    async def flights_briefly(self, live: bool = False, **where: Unpack[Where]) -> AsyncGenerator[ListedFlight, None]:
-        """Yields the same without their volumes."""
-        async for flight in self._list(_listing(live, False, where)):
-            yield ListedFlight.model_validate(flight)
-
-    async def shift(self, name: str, request: ShiftRequest) -> Shift:
-        """Moves many flights by the same time, or cancels them. Under one `name`, no flight ever moves twice."""
-        call = Call("PUT", _flight_path(name, kind="shift"), _wire(request), self._demand)
-        return Shift.model_validate(await self._json(call))
-
-    async def mission(self, flight: str, format: str | None = None) -> Mission:
-        """Reads a flight's granted route, and its file as plan, waypoints, fence, geojson, kml or original."""
-        call = Call("GET", _flight_path(flight, "/mission"), params={} if format is None else {"format": format})
-        return Mission.model_validate(await self._json(call))
+        async for page in self._pages(Call("GET", "/v1/flights", params={"live": "true"} if live else {})):
+            for flight in page["flights"]:
+                yield Flight.model_validate(flight)
+            if unnamed := page.get("unnamed"):
+                raise AirpactError(f"the provider has lost the names of {len(unnamed)} flights, which may be yours")
 
     async def check(self, plan: Plan, flight: str | None = None) -> Obstacles:
         """Says what would block a plan, or that change of `flight`, and reserves nothing."""
@@ -218,33 +155,13 @@ class AsyncClient:
 
         A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
         """
-        return await self._report_in_bulk(Call("POST", "/v1/positions"), reports)
-
-    async def report_with_passes(self, reports: Sequence[PassReport]) -> list[ReportResult]:
-        """Is report_all at any provider, whose nodes this client must name. Its own credential is not sent.
-
-        The first good pass is the bearer, and each that is tried costs a round trip. If none is good, it raises a 401.
-        """
-        for number, report in enumerate(reports, 1):
-            call = Call("POST", "/v1/positions/passes", {"reports": []}, bearer=report.flight_pass)
-            try:
-                await self._caller.send(call)
-            except ApiError as error:
-                if error.status != httpx.codes.UNAUTHORIZED or number == len(reports):
-                    raise
-            else:
-                return await self._report_in_bulk(call, reports)
-        return []
-
-    async def _report_in_bulk(self, bare: Call, reports: Sequence[Report | PassReport]) -> list[ReportResult]:
         results: dict[int, ReportResult] = {}
 
         async def send(numbers: Sequence[int]) -> list[int]:
-            call = replace(bare, body={"reports": [_wire(reports[i]) for i in numbers]})
+            call = Call("POST", "/v1/positions", {"reports": [_wire(reports[i]) for i in numbers]})
             answer, node = await self._caller.send(call)
             results.update(zip(numbers, map(ReportResult.model_validate, answer.json()["results"]), strict=True))
-            shed = {i for i in numbers if (error := results[i].error) and error.code == "shed"}  # The next will do.
-            if failed := [i for i in numbers if worth_repeating(results[i].status) and i not in shed]:
+            if failed := [i for i in numbers if worth_repeating(results[i].status)]:
                 node.shun()
             return failed + [i for i in numbers if results[i].status == NEEDS_BASIS]
 
@@ -298,39 +215,11 @@ class AsyncClient:
             async for news in stream:
                 yield news
 
-    async def pads(self) -> list[Pad]:
-        """Lists every provider's registered pads."""
-        return PadList.model_validate(await self._json(Call("GET", "/v1/pads"))).pads
-
-    async def put_pad(self, uuid: str, pad: PadRequest) -> Pad:
-        """Registers or replaces a pad under a UUID, with the provider's credential."""
-        return Pad.model_validate(await self._json(Call("PUT", "/v1/pads/" + quote(uuid, safe=""), _wire(pad))))
-
-    async def delete_pad(self, uuid: str) -> None:
-        """Removes a pad, if there is one, with the provider's credential."""
-        await self._json(Call("DELETE", "/v1/pads/" + quote(uuid, safe="")))
-
-    async def outrankings(self) -> list[Outranking]:
-        """Says how often each provider has outranked each, with the provider's credential."""
-        return OutrankingList.model_validate(await self._json(Call("GET", "/v1/outrankings"))).outrankings
-
-    async def inside(self, restriction: str) -> list[Inside]:
-        """Lists the drones that may be in a restriction now, with its authority's credential or the provider's."""
-        path = "/v1/restrictions/" + quote(restriction, safe="") + "/inside"
-        return InsideList.model_validate(await self._json(Call("GET", path))).inside
-
     async def request(self, method: str, path: str, body: Any = None, token: str | None = None) -> Any:
         """Makes any other call of the API as safely, with plain JSON values. `token` goes in If-Match."""
         if not path.startswith("/"):
             raise ValueError(f"{path!r} is not a path, such as /v1/terms")
         return await self._json(Call(method.upper(), path, body, headers=_if_match(token)))
-
-    async def _list(self, params: dict[str, str]) -> AsyncGenerator[Any, None]:
-        async for page in self._pages(Call("GET", "/v1/flights", params=params)):
-            for flight in page["flights"]:
-                yield flight
-            if unnamed := page.get("unnamed"):
-                raise AirpactError(f"the provider has lost the names of {len(unnamed)} flights, which may be yours")
 
     async def _unwatch(self, path: str) -> None:
         if path in self._watches:

@@ -19,7 +19,6 @@ ATTEMPT_S = 6.0
 QUIET_S, OTHERS_AFTER_S, FROZEN_AFTER_S = 0.25, 0.15, 0.5
 SHUN_FAILED_S, SHUN_FROZEN_S = 1.0, 10.0
 # The seat is a trip nearer to the other providers, so its first SEAT_CALLS count as none while it is under SEAT_LOAD.
-# One that asks to be spared counts as having a call more than it has.
 SEAT_CALLS, SEAT_LOAD = 64, 70
 
 
@@ -42,15 +41,13 @@ class Node:
             raise ValueError(f"{url} would send credentials in the clear: use https beyond loopback")
         self.url = url.rstrip("/")
         self.calls = 0
-        self.preferred = self.spared = False
+        self.preferred = False
         self.heard = self.shunned_until = -math.inf
         self.examination: asyncio.Task[bool] | None = None
 
     def note(self, answer: httpx.Response) -> None:
         load = answer.headers.get("Airpact-Load", "")
-        self.spared = "Airpact-Spare" in answer.headers
-        busy = self.spared or (load.isdecimal() and int(load) >= SEAT_LOAD)
-        self.preferred = "Airpact-Seat" in answer.headers and not busy
+        self.preferred = "Airpact-Seat" in answer.headers and not (load.isdecimal() and int(load) >= SEAT_LOAD)
         self.heard = now()
 
     def shun(self, seconds: float = SHUN_FAILED_S) -> None:
@@ -70,8 +67,7 @@ class Nodes:
         seat = SEAT_CALLS if for_stream else -SEAT_CALLS
         present = now()
         return sorted(
-            self.all,
-            key=lambda n: (max(n.shunned_until, present), n.calls + seat * n.preferred + n.spared, random.random()),
+            self.all, key=lambda n: (max(n.shunned_until, present), n.calls + seat * n.preferred, random.random())
         )
 
     @asynccontextmanager
@@ -111,9 +107,6 @@ class Nodes:
                 await asyncio.Event().wait()
             took = now() - asked
             await asyncio.sleep(max(FROZEN_AFTER_S - OTHERS_AFTER_S - took, 2 * took))
-            # An overloaded node is slow to accept a probe's connection, so the answers to other calls count too.
-            while (left := node.heard + FROZEN_AFTER_S - now()) > 0:  # noqa: ASYNC110 (Silence is no event.)
-                await asyncio.sleep(max(left, 0.001))
 
         # A refusal counts as life, since a node that is stopping still finishes its work.
         own = asyncio.create_task(self._probe(node))

@@ -10,6 +10,24 @@ class Circle(BaseModel):
     radius_m: float
 
 
+class Area(BaseModel):
+    """A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above`
+    says otherwise. Both ranges are half-open,
+    and a bound that is left out is no bound.
+    """
+    above: str | None = None
+    ceiling_m: float | None = None
+    circle: Circle | None = None
+    end: datetime.datetime | None = None
+    floor_m: float | None = None
+    geoid_m: float | None = None
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    polygon: list[list[float]] | None = None
+    start: datetime.datetime | None = None
+    takeoff_elevation_m: float | None = None
+
+
 class Volume(BaseModel):
     """A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above`
     says otherwise. Both ranges are half-open,
@@ -76,20 +94,6 @@ class Declaration(BaseModel):
     volumes: list[Volume] | None = None
 
 
-class ExitRequest(BaseModel):
-    climb_m_s: float | None = None
-    """Up and down. By default that of the flight's route, or 3."""
-
-    dry_run: bool | None = None
-    """Only return the offer."""
-
-    kind: str | None = None
-    """By default the quickest exit, or a landing if no exit is clear. One of: exit, landing."""
-
-    speed_m_s: float | None = None
-    """By default that of the flight's route, or 10."""
-
-
 class Arrival(BaseModel):
     earliest: datetime.datetime
     latest: datetime.datetime
@@ -98,6 +102,100 @@ class Arrival(BaseModel):
 
     point: list[float]
     expected: datetime.datetime | None = None
+
+
+class Flag(BaseModel):
+    reason: str
+    """One of: outranked, restriction, hazard, undone."""
+
+    reservation: str
+
+
+class Leg(BaseModel):
+    end: datetime.datetime
+    region: str
+    start: datetime.datetime
+
+
+class Flight(BaseModel):
+    alternative: int
+    """The plan that was granted: 0 for the main one, 1 for the next, and so on."""
+
+    assurance: str
+    custodian: str
+    delay_s: float
+    """How much later than asked the volumes are."""
+
+    flags: list[Flag]
+    id: str
+    legs: list[Leg]
+    outranks: list[str]
+    priority: int
+    reservation: str
+    state: str
+    token: str
+    volumes: list[Volume]
+    arrivals: list[Arrival] | None = None
+    details: dict[str, Any] | None = None
+    details_missing: bool | None = None
+    """This plan's request was never acknowledged. Repeating it saves the details."""
+
+    end_secret: str | None = None
+    """Ends the flight at any provider. Reveal it only for that."""
+
+    handoff_overdue: str | None = None
+    """The provider that should have taken custody and has not."""
+
+    flight_pass: str | None = None
+    """A bearer token that names only the reservation."""
+
+    unrecorded: bool | None = None
+    """It closed between a backup and the loss of the provider's book. Its plan and details are
+    as of that backup, and unless its timeline shows how it closed, its state is a guess.
+    """
+
+
+class Problem(BaseModel):
+    code: str
+    message: str
+    field: str | None = None
+
+
+class Meeting(BaseModel):
+    end: datetime.datetime
+    reservation: str
+    start: datetime.datetime
+    volume: int
+
+
+class Obstacles(BaseModel):
+    conflicts: list[Reservation]
+    missed: list[Reservation]
+    alternative: int | None = None
+    """The plan that a dry run would be granted."""
+
+    clear_higher_m: float | None = None
+    """How much higher the main route could cruise to be clear with no delay, if that was found.
+    Plain volumes get none.
+    """
+    clear_lower_m: float | None = None
+    """The same, lower. The ground is not looked at."""
+
+    closed_regions: list[str] | None = None
+    """Regions whose terms refuse the plan."""
+
+    earliest_delay_s: float | None = None
+    """The least delay that would clear the plan, if one was found."""
+
+    error: Problem | None = None
+    meetings: list[Meeting] | None = None
+    """Which volume of the plan meets which of this page's conflicts, and when."""
+
+    next: str | None = None
+    reservation: str | None = None
+    """The id that the plan has or would have, by which a restriction can admit it. A dry run
+    has it with `flight`.
+    """
 
 
 class Stop(BaseModel):
@@ -109,18 +207,6 @@ class Stop(BaseModel):
 
     lower_to_m: float | None = None
     """The lowest that the parcel or the aircraft goes meanwhile."""
-
-
-class Via(BaseModel):
-    before: int
-    """They are flown before this one of the waypoints and commands that are read from the file,
-    counted from 0.
-    """
-    waypoints: list[list[float]]
-    """[lng, lat, height], measured as the file's waypoint before them."""
-
-    replaces: int | None = None
-    """How many plain waypoints are left out from there on."""
 
 
 class Route(BaseModel):
@@ -206,152 +292,41 @@ class Route(BaseModel):
 
     time_margin_s: float | None = None
     vertical_margin_m: float | None = None
-    via: list[Via] | None = None
-    """Waypoints that are put into a file's path, in order. A detour of a file has them."""
-
     waypoints: list[list[float]] | None = None
     """[lng, lat] or [lng, lat, altitude]."""
 
 
-class Detour(BaseModel):
-    """A way round. In a flight it is what was granted, so the aircraft must fly it in place of
-    the route that was sent.
+class Alternative(BaseModel):
+    route: Route | None = None
+    volumes: list[Volume] | None = None
+
+
+class Plan(BaseModel):
+    alternatives: list[Alternative] | None = None
+    """More plans, the most wanted first. Of all the plans, the one that clears with the least
+    delay is
+    granted, and the earlier on a tie. Each further cruising height of a route counts as one.
     """
-    delay_s: float
-    """How much later than the route's `depart` it is clear."""
+    delay_up_to_s: float | None = None
+    """Grant the earliest clear departure within this many seconds."""
 
-    extra_m: float
-    """How much longer it is over the ground."""
-
-    route: Route
-
-
-class Flag(BaseModel):
-    reason: str
-    """One of: outranked, restriction, hazard, undone."""
-
-    reservation: str
-
-
-class Leg(BaseModel):
-    end: datetime.datetime
-    region: str
-    start: datetime.datetime
-
-
-class WayOut(BaseModel):
-    """How a drone that a flag has caught leaves or lands, clear of other flights."""
-
-    distance_m: float
-    hover_s: float
-    kind: str
-    """One of: exit, landing."""
-
-    speed_m_s: float
-    taken: bool
-    """It is the flight's plan. Otherwise it is an offer, and nothing is reserved for it."""
-
-    waypoints: list[list[float]]
-    """Each is [lng, lat, altitude above the ellipsoid], and the first is where the drone was.
-    After the last, an exit hovers and a landing comes straight down.
-    """
-
-
-class Flight(BaseModel):
-    alternative: int
-    """The plan that was granted: 0 for the main one, 1 for the next, and so on."""
-
-    assurance: str
-    custodian: str
-    delay_s: float
-    """How much later than asked the volumes are."""
-
-    flags: list[Flag]
-    id: str
-    legs: list[Leg]
-    outranks: list[str]
-    priority: int
-    reservation: str
-    state: str
-    token: str
-    volumes: list[Volume]
-    arrivals: list[Arrival] | None = None
     details: dict[str, Any] | None = None
-    details_missing: bool | None = None
-    """This plan's request was never acknowledged. Repeating it saves the details."""
-
-    detour: Detour | None = None
-    end_secret: str | None = None
-    """Ends the flight at any provider. Reveal it only for that."""
-
-    handoff_overdue: str | None = None
-    """The provider that should have taken custody and has not."""
-
-    flight_pass: str | None = None
-    """A bearer token that names only the reservation."""
-
-    priority_reason: str | None = None
-    unrecorded: bool | None = None
-    """It closed between a backup and the loss of the provider's book. Its plan and details are
-    as of that backup, and unless its timeline shows how it closed, its state is a guess.
+    """Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it
+    out keeps the flight's, and `{}` erases them.
     """
-    way_out: WayOut | None = None
+    page: str | None = None
+    """The same as the parameter."""
+
+    priority: int | None = None
+    route: Route | None = None
+    volumes: list[Volume] | None = None
 
 
-class Problem(BaseModel):
-    code: str
-    message: str
-    field: str | None = None
-
-
-class Meeting(BaseModel):
-    end: datetime.datetime
-    reservation: str
-    start: datetime.datetime
-    volume: int
-
-
-class Obstacles(BaseModel):
-    conflicts: list[Reservation]
-    missed: list[Reservation]
-    alternative: int | None = None
-    """The plan that a dry run would be granted."""
-
-    clear_higher_m: float | None = None
-    """How much higher the main route could cruise to be clear with no delay, if that was found.
-    Plain volumes get none.
-    """
-    clear_lower_m: float | None = None
-    """The same, lower. The ground is not looked at."""
-
-    closed_pads: list[str] | None = None
-    """Those pads, with at most one for each volume."""
-
-    closed_regions: list[str] | None = None
-    """Regions whose terms or pads refuse the plan."""
-
-    detour: Detour | None = None
-    earliest_delay_s: float | None = None
-    """The least delay that would clear the plan, if one was found."""
-
-    error: Problem | None = None
-    meetings: list[Meeting] | None = None
-    """Which volume of the plan meets which of this page's conflicts, and when."""
-
-    next: str | None = None
-    reservation: str | None = None
-    """The id that the plan has or would have, by which a restriction can admit it. A dry run
-    has it with `flight`.
-    """
-
-
-class PassReport(BaseModel):
-    """A position of any provider's flight, with that flight's pass."""
+class Position(BaseModel):
+    """Where a drone was, and when."""
 
     altitude_m: float
-    flight_pass: str
     point: list[float]
-    reservation: str
     time: datetime.datetime
     above: str | None = None
     accuracy_m: float | None = None
@@ -377,50 +352,6 @@ class PassReport(BaseModel):
     """
     track_deg: float | None = None
     """Clockwise from true north."""
-
-
-class Alternative(BaseModel):
-    route: Route | None = None
-    volumes: list[Volume] | None = None
-
-
-class DetourRequest(BaseModel):
-    """Asks for a way round for the main route, should no plan be clear within `delay_up_to_s`."""
-
-    extra_m: float
-    """How much longer than the route the detour may be, over the ground."""
-
-    heights_m: list[float] | None = None
-    """The lowest and the highest at which it may cruise, measured as the route's own heights.
-    By default it keeps those.
-    """
-    take: bool | None = None
-    """Lets a filing be granted the detour. Otherwise its refusal only offers it."""
-
-
-class Plan(BaseModel):
-    alternatives: list[Alternative] | None = None
-    """More plans, the most wanted first. Of all the plans, the one that clears with the least
-    delay is
-    granted, and the earlier on a tie. Each further cruising height of a route counts as one.
-    """
-    delay_up_to_s: float | None = None
-    """Grant the earliest clear departure within this many seconds."""
-
-    details: dict[str, Any] | None = None
-    """Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it
-    out keeps the flight's, and `{}` erases them.
-    """
-    detour: DetourRequest | None = None
-    page: str | None = None
-    """The same as the parameter."""
-
-    priority: int | None = None
-    priority_reason: str | None = None
-    """Why the flight needs its priority, in up to 500 bytes. It is kept as `details` are."""
-
-    route: Route | None = None
-    volumes: list[Volume] | None = None
 
 
 class QueryResult(BaseModel):
@@ -484,257 +415,6 @@ class ReportResult(BaseModel):
     error: Problem | None = None
 
 
-class ListedFlight(BaseModel):
-    """A flight in a list, which may leave out its volumes."""
-
-    alternative: int
-    """The plan that was granted: 0 for the main one, 1 for the next, and so on."""
-
-    assurance: str
-    custodian: str
-    delay_s: float
-    """How much later than asked the volumes are."""
-
-    flags: list[Flag]
-    id: str
-    legs: list[Leg]
-    outranks: list[str]
-    priority: int
-    reservation: str
-    state: str
-    token: str
-    arrivals: list[Arrival] | None = None
-    details: dict[str, Any] | None = None
-    details_missing: bool | None = None
-    """This plan's request was never acknowledged. Repeating it saves the details."""
-
-    detour: Detour | None = None
-    end_secret: str | None = None
-    """Ends the flight at any provider. Reveal it only for that."""
-
-    handoff_overdue: str | None = None
-    """The provider that should have taken custody and has not."""
-
-    flight_pass: str | None = None
-    """A bearer token that names only the reservation."""
-
-    priority_reason: str | None = None
-    unrecorded: bool | None = None
-    """It closed between a backup and the loss of the provider's book. Its plan and details are
-    as of that backup, and unless its timeline shows how it closed, its state is a guess.
-    """
-    volumes: list[Volume] | None = None
-    way_out: WayOut | None = None
-
-
-class Mission(BaseModel):
-    """The route that a flight has been granted, with its choice of heights, its detour and its
-    departure. Filing `route` gives a plan inside
-    the granted one. For `plan` and `waypoints` it has that file, and the margins that are
-    left. `fence` holds all of the flight's volumes.
-    """
-    arrivals: list[Arrival]
-    assurance: str
-    depart: datetime.datetime
-    fence: Volume
-    flags: list[Flag]
-    id: str
-    route: Route
-    state: str
-    token: str
-    file: str | None = None
-    file_base64: str | None = None
-    """In place of `file`, for one that is not UTF-8."""
-
-    file_name: str | None = None
-
-
-class ShiftedFlight(BaseModel):
-    """A flight that was moved or cancelled."""
-
-    delay_s: float
-    """How much later its plan is than its own request asked."""
-
-    id: str
-    replaced: str
-    """The token that it had."""
-
-    reservation: str
-    start: datetime.datetime
-    token: str
-
-
-class KeptFlight(BaseModel):
-    """A flight that the shift left as it was."""
-
-    error: Problem
-    id: str
-    behind: str | None = None
-    """That reservation's flight, if it is the caller's."""
-
-    blocked_by: str | None = None
-    """A reservation, restriction or hazard in its way."""
-
-
-class Shift(BaseModel):
-    assurance: str
-    done: list[ShiftedFlight]
-    id: str
-    kept: list[KeptFlight]
-    unnamed: list[str] | None = None
-    """The reservations of flights in the area and period whose names the book has lost. They
-    may be yours, and were left alone.
-    """
-
-
-class Area(BaseModel):
-    """A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above`
-    says otherwise. Both ranges are half-open,
-    and a bound that is left out is no bound.
-    """
-    above: str | None = None
-    ceiling_m: float | None = None
-    circle: Circle | None = None
-    end: datetime.datetime | None = None
-    floor_m: float | None = None
-    geoid_m: float | None = None
-    ground_elevation_m: list[float] | None = None
-    ground_m: list[float] | None = None
-    polygon: list[list[float]] | None = None
-    start: datetime.datetime | None = None
-    takeoff_elevation_m: float | None = None
-
-
-class ShiftRequest(BaseModel):
-    """The set is the live flights that meet all that is given of `flights`, `area`, `start` and
-    `end`. Give at least one, and either `by_s` or `cancel`.
-    """
-    area: Area | None = None
-    by_s: float | None = None
-    """A negative number brings the flights forward."""
-
-    cancel: bool | None = None
-    end: datetime.datetime | None = None
-    flights: list[str] | None = None
-    start: datetime.datetime | None = None
-
-
-class Position(BaseModel):
-    """Where a drone was, and when."""
-
-    altitude_m: float
-    point: list[float]
-    time: datetime.datetime
-    above: str | None = None
-    accuracy_m: float | None = None
-    """How far the drone may be from `point`."""
-
-    geoid_m: float | None = None
-    give_back: bool | None = None
-    """In a report to the flight's home, frees the volumes that are behind the drone."""
-
-    ground_elevation_m: list[float] | None = None
-    ground_m: list[float] | None = None
-    speed_m_s: float | None = None
-    """Speed over the ground."""
-
-    status: str | None = None
-    """Say `ground` only if the autopilot does. The default is `airborne`. One of: airborne,
-    ground.
-    """
-    takeoff_elevation_m: float | None = None
-    time_margin_s: float | None = None
-    """With give_back, the volumes ahead allow the drone to be only this early or late from here
-    on.
-    """
-    track_deg: float | None = None
-    """Clockwise from true north."""
-
-
-class Inside(BaseModel):
-    priority: int
-    provider: str
-    reservation: str
-    state: str
-    status: str
-    """`leaving` has been granted an exit or a landing. One of: caught, leaving, admitted."""
-
-    seen: Position | None = None
-    until: datetime.datetime | None = None
-    """When its plan last overlaps the restriction. It is left out if only its hazard does."""
-
-
-class InsideList(BaseModel):
-    inside: list[Inside]
-
-
-class Outranking(BaseModel):
-    by: str
-    """The provider whose plans did it."""
-
-    flights: int
-    """The reservations that they outranked."""
-
-    latest: str
-    """The reservation that did it last."""
-
-    latest_time: datetime.datetime
-    of: str
-    """The provider that was outranked."""
-
-    pads: int
-    """The pads that they entered."""
-
-    plans: int
-    """Filings and changes that outranked something new."""
-
-
-class OutrankingList(BaseModel):
-    outrankings: list[Outranking]
-
-
-class Pad(BaseModel):
-    """Others' plans of priority 0 stay out of it. Its heights are above the ellipsoid."""
-
-    ceiling_m: float
-    circle: Circle
-    floor_m: float
-    id: str
-    provider: str
-    assurance: str | None = None
-    group: int | None = None
-    """Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups`
-    lack it.
-    """
-    guests: list[str] | None = None
-    """The other providers that may use it."""
-
-
-class PadList(BaseModel):
-    pads: list[Pad]
-
-
-class PadRequest(BaseModel):
-    """A cylinder of up to 50 m in radius and 60 m in height, in the provider's region. Every
-    provider sees it.
-    """
-    ceiling_m: float
-    circle: Circle
-    floor_m: float
-    above: str | None = None
-    geoid_m: float | None = None
-    ground_elevation_m: list[float] | None = None
-    ground_m: list[float] | None = None
-    group: int | None = None
-    """Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups`
-    lack it.
-    """
-    guests: list[str] | None = None
-    """The other providers that may use it."""
-
-    takeoff_elevation_m: float | None = None
-
-
 class WebhookFailure(BaseModel):
     reason: str
     time: datetime.datetime
@@ -769,8 +449,6 @@ class FlightNews(BaseModel):
     handoff_overdue: str | None = None
     provider: str | None = None
     """The flight's own."""
-
-    way_out: WayOut | None = None
 
 
 class WebhookData(BaseModel):

@@ -12,10 +12,6 @@ package witness
 //  4. It hears one other holder, which moves to the new term. It then votes again, but for no log
 //     behind any that it has heard, which is its floor. Its disk counts as old until it is there.
 //  5. A leader whose proposal is refused moves to the pool's term.
-//  6. An entry may be a notice. Any majority confirms the entries that are made once that is confirmed, up to the one that ends it.
-//  7. A node that has a notice is no holder to a recovery, until it has the notice's end and that is confirmed.
-//
-// A liar can undo what the pool logs while a notice stands. A leader learns of that before it ends the notice.
 
 import (
 	"strings"
@@ -33,10 +29,7 @@ const termsPerGeneration = 8
 // bookRules bounds a search, and names the one rule that it breaks, if any.
 type bookRules struct {
 	entries, elections, reboots, generations, proposals uint8
-	// markers counts notices and their ends.
-	markers uint8
-	liar    bool
-	broken  string
+	broken                                              string
 }
 
 type bookNode struct {
@@ -64,15 +57,8 @@ type opening struct {
 
 type book struct {
 	tree
-	nodes [3]bookNode
-	pool  record
-	// certified is what a liar can take the pool back to.
-	certified record
-	undone    bool
-	// markers has the entries that begin or end a notice, which take turns in any log.
-	markers set
-	// noticed has those that were made once a notice had been confirmed.
-	noticed  set
+	nodes    [3]bookNode
+	pool     record
 	openings [2]opening
 	// These count what the bounds limit.
 	elections, reboots, generations, proposals uint8
@@ -80,80 +66,8 @@ type book struct {
 
 func newBook() (b book) {
 	b.pool = record{1, wholeBook}
-	b.certified = b.pool
 	b.nodes = [3]bookNode{{term: 1, leads: true, awaited: wholeBook}, {term: 1}, {term: 1}}
 	return b
-}
-
-// first starts a search for a notice's end from a notice that is confirmed, or it would be too long.
-func (r bookRules) first() book {
-	b := newBook()
-	if r.markers > 1 {
-		b.extend(0)
-		b.nodes[1].log, b.nodes[2].log = b.take(0, 1, 1), b.take(0, 1, 2)
-		b.markers, b.confirmed = only(1), 1
-	}
-	return b
-}
-
-// lastMarker returns the last entry of a log that begins or ends a notice, or zero.
-func (b *book) lastMarker(log uint8) (marker uint8, begins bool) {
-	for e := log; e != 0; e = b.entries[e].parent {
-		if b.markers.has(int(e)) {
-			marker, begins = max(marker, e), !begins
-		}
-	}
-	return marker, begins
-}
-
-// extend adds an entry to a leader's log.
-func (b *book) extend(n int) {
-	leader := &b.nodes[n]
-	marker, begins := b.lastMarker(leader.log)
-	leader.log = b.add(leader.log, leader.term, n)
-	if begins && b.contains(b.confirmed, marker) {
-		b.noticed |= only(int(leader.log))
-	}
-}
-
-func (r bookRules) underNotice(b *book, e uint8) bool {
-	if r.broken == "an entry that was made before its notice was confirmed counts" {
-		marker, begins := b.lastMarker(b.entries[e].parent)
-		return begins && b.contains(b.confirmed, marker)
-	}
-	return b.noticed.has(int(e))
-}
-
-func (r bookRules) witnesses(b *book, log uint8) bool {
-	marker, begins := b.lastMarker(log)
-	ended := b.contains(b.confirmed, marker) || r.broken == "a notice ends before that is confirmed"
-	return !begins && ended || r.broken == "a node with a notice is a holder"
-}
-
-// mark has a leader begin or end a notice.
-func (r bookRules) mark(b book, n int, next func(book, step)) {
-	leader := &b.nodes[n]
-	if !leader.leads || b.made == r.entries || b.markers.size() == int(r.markers) {
-		return
-	}
-	b.extend(n)
-	b.markers |= only(int(leader.log))
-	if r.liar {
-		b.certified = b.pool
-	}
-	if b.undone && r.broken != "a leader ends a notice before it learns of an undo" {
-		leader.awaited = wholeBook
-	}
-	next(b, step{"node %d makes entry %d, a notice or its end", uint8(n), b.made})
-}
-
-// certify runs after the pool has logged something.
-func (r bookRules) certify(b *book) {
-	_, begins := b.lastMarker(b.confirmed)
-	bare := begins && b.markers.size() == 1 || r.broken == "three providers drop a holder with no notice"
-	if r.liar && !bare {
-		b.certified = b.pool
-	}
 }
 
 func (n *bookNode) moveTo(term uint8) {
@@ -165,7 +79,6 @@ func (n *bookNode) moveTo(term uint8) {
 func (r bookRules) steps(b book, next func(book, step)) {
 	for n := range b.nodes {
 		r.lead(b, n, next)
-		r.mark(b, n, next)
 		r.follow(b, n, next)
 		r.elect(b, n, next)
 		r.land(b, n, next)
@@ -175,10 +88,6 @@ func (r bookRules) steps(b book, next func(book, step)) {
 	for g := range b.generations {
 		r.recover(b, g, next)
 	}
-	if r.liar && b.pool != b.certified {
-		b.pool, b.undone = b.certified, true
-		next(b, step{text: "a liar takes the pool back to the holders %03b", a: uint8(b.pool.holders)})
-	}
 }
 
 func (r bookRules) lead(b book, n int, next func(book, step)) {
@@ -187,15 +96,14 @@ func (r bookRules) lead(b book, n int, next func(book, step)) {
 		return
 	}
 	if to := b; b.made < r.entries {
-		to.extend(n)
+		to.nodes[n].log = to.add(leader.log, leader.term, n)
 		next(to, step{"node %d makes entry %d", uint8(n), to.made})
 	}
 	current := wholeBook // the nodes that it may propose
 	var first uint8      // its first entry
 	for e := leader.log; e != 0 && b.entries[e].term == leader.term; e = b.entries[e].parent {
 		acks := b.entries[e].acks
-		enough := acks.covers(leader.awaited) || r.underNotice(&b, e) || r.broken == "a majority confirms"
-		if to := b; acks.size() >= 2 && enough {
+		if to := b; acks.size() >= 2 && (acks.covers(leader.awaited) || r.broken == "a majority confirms") {
 			to.confirm(e)
 			next(to, step{"node %d confirms entry %d", uint8(n), e})
 		}
@@ -210,7 +118,7 @@ func (r bookRules) lead(b book, n int, next func(book, step)) {
 		current = wholeBook
 	}
 	for holders := set(1); holders <= wholeBook; holders++ {
-		if (r.broken != "" || r.markers > 1) && holders.size() < 2 { // No loss needs a lone holder, and the search is far shorter without.
+		if r.broken != "" && holders.size() < 2 { // No loss needs a lone holder, and the search is far shorter without.
 			continue
 		}
 		if to := b; current.covers(holders) {
@@ -269,7 +177,6 @@ func (r bookRules) land(b book, n int, next func(book, step)) {
 	node.proposed = record{}
 	if proposed.term >= b.pool.term || r.broken == "the pool takes an older term" {
 		b.pool = proposed
-		r.certify(&b)
 		if node.leads && node.term == proposed.term {
 			node.awaited = proposed.holders
 		}
@@ -309,7 +216,6 @@ func (r bookRules) open(b book, n int, next func(book, step)) {
 	}
 	b.generations++
 	b.pool.term = b.generations * termsPerGeneration
-	r.certify(&b)
 	b.openings[b.generations-1] = opening{record: b.pool, by: uint8(n)}
 	next(b, step{"node %d opens generation %d", uint8(n), b.generations})
 }
@@ -326,9 +232,6 @@ func (r bookRules) recover(b book, g uint8, next func(book, step)) {
 		to := b
 		to.nodes[n].moveTo(o.term)
 		to.openings[g].heard, to.openings[g].best = o.heard|only(n), b.later(o.best, node.log)
-		if !r.witnesses(&b, node.log) {
-			to.openings[g].holders &^= only(n)
-		}
 		next(to, step{"node %d answers generation %d", uint8(n), g + 1})
 	}
 	if o.heard&o.holders == 0 && (o.heard == 0 || r.broken != "any other node is enough") {
@@ -348,9 +251,6 @@ var bookBounds = []bookRules{
 	{entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 1},
 	{entries: 2, elections: 1, reboots: 2, generations: 2, proposals: 0},
 	{entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
-	{entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 1, markers: 1, liar: true},
-	{entries: 4, elections: 1, reboots: 1, generations: 1, proposals: 1, markers: 2, liar: true},
-	{entries: 4, elections: 2, reboots: 1, generations: 1, markers: 2},
 	{entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
 	{entries: 2, elections: 2, reboots: 1, generations: 1, proposals: 2},
 	{entries: 2, elections: 1, reboots: 2, generations: 2, proposals: 1},
@@ -358,7 +258,7 @@ var bookBounds = []bookRules{
 
 func TestABookLosesNoConfirmedWrite(t *testing.T) {
 	for _, r := range bookBounds[:effort.Pick(1, 3, len(bookBounds))] {
-		story, states := search(r.first(), r.steps, func(b book) bool { return b.lost })
+		story, states := search(newBook(), r.steps, func(b book) bool { return b.lost })
 		require.Empty(t, story, strings.Join(story, "\n"))
 		t.Logf("%+v: %d states", r, states)
 	}
@@ -377,26 +277,21 @@ func TestABookGoesOnWithANodeGoneAndTwoRebooted(t *testing.T) {
 func TestEachRuleOfTheBookIsNeeded(t *testing.T) {
 	effort.NeedsFull(t)
 	for broken, r := range map[string]bookRules{
-		"a majority confirms":                                           {entries: 2, elections: 1, reboots: 1, generations: 1},
-		"any other node is enough":                                      {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
-		"a node is added before it has caught up":                       {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 3},
-		"only the old set is awaited during a proposal":                 {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
-		"the pool takes an older term":                                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
-		"a new leader only reads the holders":                           {entries: 3, elections: 2, reboots: 1, generations: 1, proposals: 2},
-		"a rebooted node follows any leader":                            {entries: 3, elections: 1, reboots: 1, proposals: 1},
-		"a node votes below its floor":                                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 1},
-		"an entry that was made before its notice was confirmed counts": {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 1, markers: 1},
-		"a node with a notice is a holder":                              {entries: 3, elections: 1, reboots: 1, generations: 1, markers: 1},
-		"a notice ends before that is confirmed":                        {entries: 4, elections: 2, reboots: 1, generations: 1, markers: 2},
-		"three providers drop a holder with no notice":                  {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 1, liar: true},
-		"a leader ends a notice before it learns of an undo":            {entries: 4, elections: 1, reboots: 1, generations: 1, proposals: 1, markers: 2, liar: true},
+		"a majority confirms":                           {entries: 2, elections: 1, reboots: 1, generations: 1},
+		"any other node is enough":                      {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
+		"a node is added before it has caught up":       {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 3},
+		"only the old set is awaited during a proposal": {entries: 3, elections: 1, reboots: 1, generations: 1, proposals: 3},
+		"the pool takes an older term":                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 2},
+		"a new leader only reads the holders":           {entries: 3, elections: 2, reboots: 1, generations: 1, proposals: 2},
+		"a rebooted node follows any leader":            {entries: 3, elections: 1, reboots: 1, proposals: 1},
+		"a node votes below its floor":                  {entries: 2, elections: 1, reboots: 1, generations: 1, proposals: 1},
 	} {
 		t.Run(broken, func(t *testing.T) {
-			if r.elections+r.proposals > 3 || r.markers > 0 || r.liar {
+			if r.elections+r.proposals > 3 {
 				effort.NeedsLong(t)
 			}
 			r.broken = broken
-			story, states := search(r.first(), r.steps, func(b book) bool { return b.lost })
+			story, states := search(newBook(), r.steps, func(b book) bool { return b.lost })
 			require.NotEmpty(t, story, "%d states", states)
 			t.Log("\n" + strings.Join(story, "\n"))
 		})

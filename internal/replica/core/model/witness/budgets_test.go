@@ -55,7 +55,6 @@ func TestWhichOutagesABudgetLetsEnd(t *testing.T) {
 	}{
 		{threeProviders, aSeatIsGone, "nyyy"},
 		{threeLackAMirror, aSeatIsGone, "nnny"},
-		{"Sm- Smm Smm --- ---", aSeatIsGone, "nnyy"},
 		{threeProviders, aProviderIsGone, "nnyy"},
 		{threeLackAMirror, aProviderIsGone, "nnny"},
 		{repeat("Smm ", 13) + repeat("--- ", 12), repeat("--- ", 8) + repeat("Smm ", 17), "nyyy"},

@@ -1,4 +1,4 @@
-// The buttons that change, activate, end or cancel a flight or get it out, and what is known of a press that has had no answer.
+// The buttons that change, activate, end or cancel a flight, and what is known of a press that has had no answer.
 
 import { callForText, flightPath, isRefused, messageOf } from "./api";
 import { button, type Child, make } from "./dom";
@@ -10,7 +10,7 @@ import type { Flight } from "./types";
 /** Activating a flight longer than this before it starts is taken for a slip. */
 const earlyMs = 15 * 60_000;
 
-interface Action { label: string; method: string; suffix: string; body?: string; doing: string; done: string; question: (flight: Flight) => string | false }
+interface Action { label: string; method: string; suffix: string; doing: string; done: string; question: (flight: Flight) => string | false }
 
 const activate: Action = {
   label: "Activate", method: "POST", suffix: "/activate", doing: "Activating", done: "activated",
@@ -24,17 +24,6 @@ const end: Action = {
   label: "End flight", method: "POST", suffix: "/end", doing: "Ending", done: "ended",
   question: ({ id }) => `End ${id}? Others may then be cleared into its airspace, so it must be on the ground.`,
 };
-const leave: Action = { label: "Take the exit", method: "POST", suffix: "/exit", body: '{"kind":"exit"}', doing: "Clearing its exit", done: "cleared to leave", question: () => false };
-const land: Action = {
-  label: "Land here", method: "POST", suffix: "/exit", body: '{"kind":"landing"}', doing: "Clearing its landing", done: "cleared to land",
-  question: ({ id }) => `Replace the plan of ${id} by a landing where it is? Nothing here knows what is on the ground.`,
-};
-
-function actionsFor({ state, way_out: way }: Flight): Action[] {
-  if (state === "accepted") return [activate, cancel];
-  if (way?.kind === "exit") return way.taken ? [end] : [leave, land, end];
-  return way && !way.taken ? [land, end] : [end];
-}
 
 /** A press is kept until it is refused, or its flight is seen to have moved on from the token and state that it had. */
 interface Press { action: Action; token: string; state: string; lost?: string }
@@ -50,7 +39,7 @@ async function press(flight: Flight, action: Action, onChange: () => void): Prom
   onChange();
   try {
     // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
-    await callForText(action.method, flightPath(id) + action.suffix, action.body, token);
+    await callForText(action.method, flightPath(id) + action.suffix, undefined, token);
   } catch (error) {
     pressed.lost = messageOf(error);
     if (isRefused(error)) {
@@ -82,7 +71,7 @@ export function settle({ id, token, state }: Flight): void {
 export function actionsOf(flight: Flight, onChange: () => void): HTMLElement {
   const buttons = [
     button("change", () => changeFlight(flight.id).catch((error) => alert(messageOf(error))), "Change"),
-    ...actionsFor(flight).map((action) => button("", () => press(flight, action, onChange), action.label)),
+    ...(flight.state === "accepted" ? [activate, cancel] : [end]).map((action) => button("", () => press(flight, action, onChange), action.label)),
   ];
   const pressed = presses.get(flight.id);
   for (const control of buttons) control.disabled = pressed !== undefined && pressed.lost === undefined;

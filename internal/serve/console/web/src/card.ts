@@ -5,12 +5,9 @@ import { actionsOf, settle, unsettled } from "./actions";
 import { bySeaLevel, call, messageOf, readFlight, readReservation, Refusal } from "./api";
 import { membersOf } from "./details";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
-import { describeWayOut, type Inside, listInside, markOfWayOut, readInside } from "./exit";
 import { filter, showTimeOf, someHeightsOnly } from "./filter";
-import { describeTrack, learnTrack, marksOfTrack } from "./flown";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { fitVolumes, map, pastIsRecent, refreshSky, setMarks } from "./map";
-import { learnMission, missionOf } from "./mission";
 import { markOf } from "./paint";
 import { nameOf, pool, providerLabel } from "./pool";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
@@ -73,30 +70,26 @@ function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, h
   card(flight.id, stateBadge(flight.state),
     ...warnings(flight),
     causeList,
-    describeWayOut(flight.way_out),
     !isClosed(flight) && !pool.session?.read_only && actionsOf(flight, afterAction),
     unsettled(flight.id),
     facts(
       ...whereAndWhen(flight.volumes, here),
       flight.delay_s > 0 && ["Delayed by", duration(flight.delay_s)],
-      flight.delay_s < 0 && ["Earlier by", duration(-flight.delay_s)],
       ["Priority", String(flight.priority)],
       ["Assurance", flight.assurance === "certified" ? "certified" : make("span", "warn", "majority only")],
       ["Custodian", providerLabel(flight.custodian)],
       ...flight.legs.slice(1).map((leg): Fact => ["Handoff", `${clock(Date.parse(leg.start))} to ${nameOf(leg.region)}`]),
       ["Reservation", flight.reservation],
     ),
-    describeTrack(flight),
-    missionOf(flight, () => showAgain()),
     flight.details_missing === true && make("p", "warn", "Its private details are missing: they were lost, or not saved with this plan."),
     details.length > 0 && make("h2", "", "Private details"),
     details.length > 0 && facts(...details),
     timeline,
   );
-  setMarks("selection", ...causes.map(markOf), { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" }, markOfWayOut(flight.way_out), ...marksOfTrack(flight));
+  setMarks("selection", ...causes.map(markOf), { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
 }
 
-function showOther(r: Reservation, here?: Volume[], pastMs?: number, inside?: Inside[]): void {
+function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
   const own = ownId(r);
   card(own ?? r.authority ?? providerLabel(r.provider), stateBadge(badgeOf(r)),
     pastMs !== undefined && make("p", "warn", pastIsRecent() ? `${clock(pastMs)} UTC is not in history yet. This is its plan now, which may have changed since.` : `As it was at ${clock(pastMs)} UTC`),
@@ -105,7 +98,6 @@ function showOther(r: Reservation, here?: Volume[], pastMs?: number, inside?: In
     own ? button("", () => select({ reservation: r.id, flight: own }), "Show it as it is now")
       : r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
     r.reservation !== undefined && pastMs === undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
-    listInside(inside, (reservation) => select({ reservation, fit: true })),
   );
   setMarks("selection", { volumes: r.volumes, colour: "#fff" });
 }
@@ -121,15 +113,12 @@ async function loadThing(thing: Thing): Promise<() => void> {
     const other = await readReservation(reservation);
     await learnOwnIds([other]);
     thing.flight = ownId(other);
-    const inside = await readInside(other);
-    if (!thing.flight) return () => (showOther(other, here, undefined, inside), fit(other.volumes));
+    if (!thing.flight) return () => (showOther(other, here), fit(other.volumes));
   }
   const id = thing.flight;
   const [flight, timeline] = await Promise.all([readFlight(id), timelineOf(id)]);
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
   const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
-  void learnMission(flight, () => showAgain()); // These can be slow, and a flag must not wait for them.
-  void learnTrack(flight, () => showAgain());
   await learnOwnIds(causes);
   return () => (showOwn(flight, causes, timeline, here), fit(flight.volumes));
 }

@@ -2,7 +2,6 @@
 // A box is shown in the main part only if this plan needs it, and a hidden box is never sent.
 
 import { bySeaLevel, call, Refusal } from "./api";
-import { detourBoxes, takenDetour } from "./detour";
 import { byId, field } from "./dom";
 import { iso, startOf } from "./format";
 import { now } from "./pool";
@@ -79,7 +78,7 @@ function show(shown: boolean, ...names: string[]): void {
 export function arrange(original: Original | undefined): void {
   const moving = original !== undefined && !hasRoute();
   for (const input of boxes()) if ("route" in input.dataset) show(!moving, input.name);
-  show(!moving, "depart", ...detourBoxes);
+  show(!moving, "depart");
   show(moving && (canRaise(original) || numberIn("raise") !== 0), "raise");
   show(moving && (!underWay(original) || numberIn("delay") !== 0), "delay");
   // Only the dispatcher knows whether the new route of a drone in the air starts at its pad, or where it is.
@@ -145,7 +144,7 @@ async function routePlan(priority: number, original?: Original): Promise<Plan> {
     if ("route" in input.dataset && !labelOf(input.name)!.hidden && input.value.trim() !== "") given[input.name] = valueOf(input);
   }
   const { ends, ...options } = given;
-  const route: Record<string, unknown> = takenDetour()?.route ?? {
+  const route: Record<string, unknown> = {
     ...(file ? { file_base64: file.base64 } : { waypoints }),
     ...options,
     ...(is_line && { takes_off: ends === "both", lands: ends !== "neither" }),

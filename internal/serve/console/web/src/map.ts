@@ -79,12 +79,12 @@ const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
 /** Whether the present index stands in for the past time on show. */
 export const pastIsRecent = () => latest?.picture.record?.state === "recent";
 
-function describe({ record, volumes, reservations_by, restrictions, crewed, hazards, dotted, rough }: Picture, view: View): void {
+function describe({ record, volumes, reservations_by, restrictions, hazards, dotted, rough }: Picture, view: View): void {
   const [tone, text] = record ? recordTexts[record.state] : [];
   const left = record?.incomplete && ` Some brief plans of ${record.incomplete.map(nameOf).join(" and ")} were not recorded.`;
   const dropped = record?.dropped && ` This node's history was full, and no longer has what ${record.dropped.map(nameOf).join(" and ")} held then. The sky may have been fuller than is shown.`;
   const warning = [filterWarning(), view.hidden.length > 0 && `Hidden: ${view.hidden.map(nameOf).join(", ")}`].filter(Boolean).join(" · ") || undefined;
-  const kinds = [plural(reservations_by.reduce((sum, n) => sum + n, 0), "reservation"), restrictions > 0 ? plural(restrictions, "restriction") : [], crewed > 0 ? `${count(crewed)} crewed aircraft` : [], hazards > 0 ? plural(hazards, "hazard") : []].flat();
+  const kinds = [plural(reservations_by.reduce((sum, n) => sum + n, 0), "reservation"), restrictions > 0 ? plural(restrictions, "restriction") : [], hazards > 0 ? plural(hazards, "hazard") : []].flat();
   const unknown = tone === "bad";
   update("in-view", record && make("b", `record ${left || dropped ? "warn" : tone}`, text, left, dropped), warning && make("b", "warn", warning, !unknown && " · "),
     !unknown && `${plural(volumes, "volume")} of ${listed(kinds)} in and near the view`,
@@ -138,7 +138,7 @@ export function showLegend(): void {
 }
 
 export function startMap(): void {
-  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.polygons?.flat() ?? []), L.point(12, 12));
+  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), L.point(12, 12));
   showWholePool();
   const streets = pool.session?.streets;
   if (streets) void addStreets(map, streets);

@@ -5,7 +5,7 @@ import { colourOf, troubleOf } from "./pool";
 import type { Filter, Member, Picture, Reservation, View, Volume } from "./types";
 
 export const red = "#ff7479";
-export const amber = "#ffc247";
+const amber = "#ffc247";
 /** What a cell has in place of a provider. */
 const [restrictionCell, hazardCell] = [254, 255];
 
@@ -18,10 +18,9 @@ export function paintGrid(pen: Pen, bounds: L.LatLngBounds): void {
   for (let i = Math.ceil(bounds.getSouth() / step); i * step < bounds.getNorth(); i++) ink.fillRect(0, Math.round(pen.y(i * step)), pen.x(bounds.getEast()), 1);
 }
 
-const byPolygon = (members: Member[]) => members.flatMap(({ id, name, polygons = [] }) => polygons.map((region) => ({ id, name, region })));
-
 export function paintRegions(pen: Pen, members: Member[]): void {
-  for (const { id, region } of byPolygon(members)) {
+  for (const { id, region } of members) {
+    if (region.length === 0) continue;
     pen.outline({ points: region.flat() });
     pen.ink.setLineDash(troubleOf(id) ? [10, 7] : []); // A restriction is red too, but solid.
     if (troubleOf(id)) pen.paint(red, 0.07, 0.9, 2);
@@ -37,7 +36,8 @@ export function paintRegionNames(pen: Pen, members: Member[]): void {
   ink.lineWidth = 4;
   ink.lineJoin = "round";
   ink.strokeStyle = "#0b111a";
-  for (const { id, name, region } of byPolygon(members)) {
+  for (const { id, name, region } of members) {
+    if (region.length === 0) continue;
     const { lng, lat } = L.PolyUtil.polygonCenter(region.map(([x, y]) => L.latLng(y, x)), L.CRS.EPSG3857);
     const trouble = troubleOf(id);
     const label = (trouble ? `${name}: ${trouble}` : name).toUpperCase();
@@ -77,14 +77,6 @@ export function paintCells(pen: Pen, image: HTMLCanvasElement, view: View): void
   }
 }
 
-/** Names an envelope, which is otherwise drawn as any restriction is. */
-function paintCrewed(pen: Pen, points: number[]): void {
-  const corners = points.flatMap((lng, i) => (i % 2 === 0 ? [L.point(pen.at(lng, points[i + 1]!))] : []));
-  const { x, y } = L.bounds(corners).getCenter();
-  Object.assign(pen.ink, { font: "600 11px system-ui, sans-serif", textAlign: "center", fillStyle: red });
-  pen.ink.fillText("crewed", x, y - 8);
-}
-
 export function paintPicture(pen: Pen, picture: Picture): void {
   const colours = picture.providers.map(colourOf);
   for (const track of picture.tracks) {
@@ -102,7 +94,6 @@ export function paintPicture(pen: Pen, picture: Picture): void {
     pen.ink.arc(...pen.at(lng, lat), 13, 0, 2 * Math.PI); // A ring, to catch the eye at any zoom.
     pen.paint(amber, 0, 0.8, 1.5);
   }
-  for (const { points } of picture.shapes.filter((shape) => shape.crewed)) paintCrewed(pen, points);
   for (const { point, to, done } of picture.handoffs) {
     const [x, y] = pen.at(...point);
     pen.ink.beginPath();
@@ -115,8 +106,6 @@ export function paintPicture(pen: Pen, picture: Picture): void {
 /** Volumes that stand out from the picture, at all their times: a selection, a plan or its conflicts. */
 export interface Mark {
   volumes: Volume[];
-  /** Each has longitudes and latitudes in turn, and ends in a dot. */
-  lines?: number[][];
   colour: string;
 }
 
@@ -125,13 +114,7 @@ export function markOf({ kind, provider, volumes }: Reservation): Mark {
   return { volumes, colour: { restriction: red, hazard: amber, reservation: colourOf(provider) }[kind] };
 }
 
-export function paintMark(pen: Pen, { volumes, lines = [], colour }: Mark, shown: Filter): void {
-  for (const points of lines) {
-    pen.line(points);
-    pen.paint(colour, 0, 1, 2);
-    pen.outline({ points: points.slice(-2) });
-    pen.paint(colour, 1, 1);
-  }
+export function paintMark(pen: Pen, { volumes, colour }: Mark, shown: Filter): void {
   for (const volume of volumes) {
     const current = Date.parse(volume.start) < shown.until_ms && shown.from_ms < Date.parse(volume.end);
     pen.outline(outlineOf(volume));

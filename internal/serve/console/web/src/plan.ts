@@ -4,7 +4,6 @@
 import { messageOf, poll, readFlight } from "./api";
 import { showFlight } from "./card";
 import { withMember } from "./details";
-import { dropDetour } from "./detour";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
 import { arrange, boxes, forget, form, margins, numberIn, type Original, readPlan } from "./draft";
 import { type Filing, objectionTo, type Outcome, sendAgain, sendFirst } from "./filing";
@@ -87,7 +86,6 @@ function edited(why?: string): void {
   edition++;
   shown = undefined;
   notice = why;
-  dropDetour();
   arrange(original);
   update("tab-plan", original ? "Change" : "New flight");
   update("plan-changing", original && make("div", "row", make("h3", "grow", `Changing ${original.flight.id}`), button("", reset, "Leave it as it is")),

@@ -34,16 +34,6 @@ export interface Reservation {
   volumes: Volume[];
 }
 
-export interface WayOut {
-  kind: "exit" | "landing";
-  taken: boolean;
-  /** Their heights are above the ellipsoid. */
-  waypoints: [number, number, number][];
-  hover_s: number;
-  speed_m_s: number;
-  distance_m: number;
-}
-
 export interface Flight {
   id: string;
   state: string;
@@ -56,7 +46,6 @@ export interface Flight {
   custodian: string;
   assurance: "certified" | "majority";
   flags: { reason: string; reservation: string }[];
-  way_out?: WayOut;
   handoff_overdue?: string;
   details?: { note?: unknown };
   /** The details as they are written. Only readFlight gives this. */
@@ -78,21 +67,14 @@ export const isClosed = ({ state }: Flight) => state === "ended" || state === "c
 
 export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "handoff_overdue">;
 
-export interface Detour {
-  route: { waypoints?: number[][]; via?: { waypoints: number[][] }[] };
-  extra_m: number;
-}
-
 export interface Obstacles {
   reservation?: string;
   conflicts: Reservation[];
   meetings?: { volume: number; reservation: string; start: string; end: string }[];
   closed_regions?: string[];
-  closed_pads?: string[];
   earliest_delay_s?: number;
   clear_higher_m?: number;
   clear_lower_m?: number;
-  detour?: Detour;
   next?: string;
 }
 
@@ -131,7 +113,7 @@ export interface Health {
 export interface Member {
   id: string;
   name: string;
-  polygons?: LngLat[][];
+  region: LngLat[];
   volumes: number;
 }
 
@@ -139,8 +121,6 @@ export interface Session {
   operator: string;
   custody: boolean;
   read_only: boolean;
-  authority: string;
-  is_provider: boolean;
   max_priority: number;
   providers: Member[];
   changes: number;
@@ -202,12 +182,11 @@ export interface Picture {
   /** In the order of providers. */
   reservations_by: number[];
   restrictions: number;
-  crewed: number;
   hazards: number;
   volumes: number;
   dotted: number;
   rough: number;
-  shapes: (Outline & { provider: number; kind: Kind; flying?: boolean; crewed?: boolean })[];
+  shapes: (Outline & { provider: number; kind: Kind; flying?: boolean })[];
   cells: string;
   tracks: { provider: number; points: number[] }[];
   handoffs: { point: LngLat; to: number; done: boolean }[];

@@ -1,7 +1,6 @@
 // What the pool says of a plan, and the ways round whatever blocks it.
 
 import { bySeaLevel, call, messageOf, readReservation, Refusal } from "./api";
-import { detourWanted, offerDetour, warnOfDetour } from "./detour";
 import { button, type Child, field, make, update } from "./dom";
 import { askFor, form, margins, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
 import { showTimeOf } from "./filter";
@@ -57,9 +56,8 @@ async function findDisplaced(priority: number, check: (priority: number) => Prom
 
 export async function judge(plan: Plan, original?: Original): Promise<Judged> {
   let flight = original?.flight.id;
-  const detourAt = (priority: number) => (plan.request.route && priority === plan.request.priority ? detourWanted() : undefined);
   const check = (priority: number) =>
-    call<Obstacles>("POST", `/v1/check?${bySeaLevel}${flight ? `&flight=${encodeURIComponent(flight)}` : ""}`, { ...plan.request, priority, detour: detourAt(priority) });
+    call<Obstacles>("POST", `/v1/check?${bySeaLevel}${flight ? `&flight=${encodeURIComponent(flight)}` : ""}`, { ...plan.request, priority });
   let found = await check(plan.request.priority);
   // A restriction may admit the flight by its id. One that is not a valid id is reported when the flight is filed.
   if (!original && isRestricted(found)) {
@@ -79,7 +77,7 @@ export function showProblem(error: unknown, notice?: string): void {
     return verdict("warn", error.message, asked, ...(error.names.some((name) => margins.includes(name)) ? offerDefaultMargins() : []));
   }
   const named = error instanceof Refusal ? error.field : "";
-  const name = named.replace("route.", "").replace("detour.heights_m", "detour_lowest_m").replace("detour.", "detour_").replace(/^(takes_off|lands)$/, "ends");
+  const name = named.replace("route.", "").replace(/^(takes_off|lands)$/, "ends");
   const why = inPageWords(messageOf(error).replace(`${named}: `, ""));
   askFor(name);
   const subject = { file: "The file", waypoints: "The route" }[name] ?? titleOf(name);
@@ -144,7 +142,6 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
   const mayOverlap = isClear(found) && original !== undefined && original.flight.state !== "accepted" && original.flight.flags.length > 0;
   const said = make("div", "",
     notice !== undefined && make("p", "warn", notice),
-    warnOfDetour(),
     short && make("p", "warn", "This plan may have been granted with its first part cut off, as one is whose departure has passed. A delay does not bring that part back, so the take-off point may not be held. Draw or open the route again to hold all of it."),
     isClear(found) && plan.lacks !== undefined && make("p", "warn", `This plan holds ${plan.lacks}. A drone that leaves it to take off or land is off its plan, and may meet another.`),
     mayOverlap && make("p", "warn", "An activated flight may keep an overlap that it has, so its flags may stay."),
@@ -177,10 +174,9 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
   const delay = flying ? undefined : found.earliest_delay_s;
   verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
     said,
-    ...(found.closed_regions ?? []).map((region) => make("p", "", `${found.closed_pads ? "A pad, or more, in the" : "The"} region of ${nameOf(region)} is closed to this flight.`)),
+    ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
     isRestricted(found) && found.reservation !== undefined && make("p", "admit", "The authority can admit this flight. Keep its id, and give them its reservation: ", make("code", "", found.reservation)),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
-    plan.request.route !== undefined && offerDetour(found.detour),
     offerHeight(found.clear_higher_m ?? 0),
     offerHeight(-(found.clear_lower_m ?? 0)),
     ...rest,

@@ -1,3 +1,0 @@
-package shifts
-
-const BatchFlights = batchFlights
