@@ -30,6 +30,7 @@ type Formats struct {
 // table has a row for each version from First.
 var table = [...]Formats{
 	{Index: 4, Standard: 0x83, Book: 2},
+	{Index: 5, Standard: 0x84, Book: 3},
 }
 
 // Newest is the last version that this program runs.
