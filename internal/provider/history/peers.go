@@ -57,21 +57,18 @@ func (h *History) serve(from string, conn net.Conn) {
 	if asker == nil || conn.SetDeadline(time.Now().Add(exchangeTime)) != nil {
 		return
 	}
-	share, _ := h.shares.LoadOrStore(asker.ID, rate.NewLimiter(shareBytes, maxBytes))
-	spend := func(size int64) error { return share.(*rate.Limiter).WaitN(ctx, int(min(size, maxBytes))) }
+	stored, _ := h.shares.LoadOrStore(asker.ID, rate.NewLimiter(shareBytes, maxBytes))
+	share := stored.(*rate.Limiter)
 	turn, _ := h.turns.LoadOrStore(from, semaphore.NewWeighted(1)) // So one node holds one page in memory.
 	if turn.(*semaphore.Weighted).Acquire(ctx, 1) != nil {
 		return
 	}
 	defer turn.(*semaphore.Weighted).Release(1)
-	labels, err := h.list()
-	labels = slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.thin })
-	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && spend(answerBytes) == nil; {
-		var p *page
-		if i := startingAt(labels, q.From); i < len(labels) && spend(labels[i].bytes) == nil {
-			p, _ = h.shelf.read(labels[i]) // One that has just been replaced is asked for again.
-			h.renewSignature(p, labels[i].settled)
-		}
+	var err error
+	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && share.WaitN(ctx, answerBytes) == nil; {
+		p, l := h.pageFrom(q.From)
+		share.ReserveN(time.Now(), int(min(l.bytes, maxBytes))) // The provider's next question waits until this page is paid for.
+		h.renewSignature(p, l.settled)
 		switch {
 		case p == nil:
 			_, err = conn.Write([]byte{'\n'})
@@ -81,6 +78,21 @@ func (h *History) serve(from string, conn net.Conn) {
 			err = p.write(conn, nil)
 		}
 	}
+}
+
+// pageFrom returns the first page that a peer may have and that starts at or after a time, or nil.
+// A page's file is renamed as it is settled, which is just when peers ask for it. So the listing and the reading share one lock.
+func (h *History) pageFrom(from int64) (*page, label) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	labels, _ := h.signed() // What cannot be read here is asked of another peer.
+	for _, l := range labels[startingAt(labels, from):] {
+		if !l.thin {
+			p, _ := h.shelf.read(l)
+			return p, l
+		}
+	}
+	return nil, label{}
 }
 
 // sent returns what follows a head whose body was asked for.
