@@ -9,12 +9,13 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/airpact/airpact/internal/base/outbound"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 var ErrNoKeys = errors.New("its issuer's published keys could not be read")
 
 // web follows no redirect, which could lead to a host that nobody agreed to.
-var web = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var web = outbound.NewProxiedClient()
 
 // Keys holds JSON Web Key Sets by URL. It keeps the last good copy of each for keepKeys while its server is down.
 type Keys struct {
