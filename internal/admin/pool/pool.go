@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -219,17 +218,6 @@ func whyNotReady(n *Node) string {
 		return err.Error()
 	}
 	return fmt.Sprintf("index: %q, book: %q", status.Index.Waiting, status.Book.Waiting)
-}
-
-func checkFree(addrs ...string) error {
-	for _, addr := range addrs {
-		listener, err := net.Listen("tcp", addr)
-		if err != nil {
-			return fmt.Errorf("%w: stop the program that uses this port, or give a new pool other ports with --port", err)
-		}
-		_ = listener.Close()
-	}
-	return nil
 }
 
 // Remove stops the pool and deletes it: its folder, and its nodes' marks in shared memory.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -58,4 +59,31 @@ func checkRange(first, count int) error {
 		addrs[i] = hostPort(loopback, first+i)
 	}
 	return checkFree(addrs...)
+}
+
+func checkFree(addrs ...string) error {
+	for _, addr := range addrs {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%w: stop the program that uses this port, or give a new pool other ports with --port", err)
+		}
+		if err := giveUp(listener.(*net.TCPListener)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// giveUp frees a listener's port at once. A child that another goroutine has just forked has a copy
+// of the socket until it starts its program, so after a plain Close the port would still be in use.
+// A shutdown stops every copy from listening.
+func giveUp(listener *net.TCPListener) error {
+	defer listener.Close()
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return socket.Control(func(fd uintptr) {
+		_ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) // macOS refuses this for a listener.
+	})
 }
