@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -71,10 +72,31 @@ func (u *uss) authorize(node int, to *url.URL) ([]string, error) {
 	return b.header, nil
 }
 
-// call makes one attempt, and lends the answer to use.
+// errTurnedAway marks an answer that changed nothing and asks for another try.
+var errTurnedAway = errors.New("turned away")
+
+// call lends the answer to use. It repeats a request that is turned away, as the native senders do,
+// and the repeats count toward the request's wait.
 func (u *uss) call(ctx context.Context, method, path string, body []byte, use func(status int, answer []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
+	for wait := 25 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+		err := u.attempt(ctx, method, path, body, func(status int, answer []byte) error {
+			if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+				return fmt.Errorf("%w: %w", errTurnedAway, unexpected(status, answer))
+			}
+			return use(status, answer)
+		})
+		if !errors.Is(err, errTurnedAway) {
+			return err
+		}
+		if pause(ctx, wait); ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (u *uss) attempt(ctx context.Context, method, path string, body []byte, use func(status int, answer []byte) error) error {
 	node, via := int(u.next.Add(1)%uint32(len(u.nodes))), u.writes
 	if method == http.MethodPost {
 		via = u.queries
