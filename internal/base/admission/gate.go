@@ -64,11 +64,13 @@ type line struct {
 }
 
 func (l *line) stands(now time.Time) bool {
-	return now.Sub(l.shedAt) < standsAfter || !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter
+	return l.sheds(now) || !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter
 }
 
+func (l *line) sheds(now time.Time) bool { return now.Sub(l.shedAt) < standsAfter }
+
 type waiter struct {
-	until time.Time
+	since, until time.Time
 	// answer receives nil with a slot, or else the refusal.
 	answer chan error
 }
@@ -113,7 +115,7 @@ func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.
 		return nil
 	}
 	now := time.Now()
-	w := &waiter{until: now.Add(patience), answer: make(chan error, 1)}
+	w := &waiter{since: now, until: now.Add(patience), answer: make(chan error, 1)}
 	if class != Urgent && l.stands(now) {
 		w.until = now.Add(shortPatience)
 	}
@@ -198,10 +200,16 @@ func (s *Scheduler) sweep() {
 	}
 }
 
+// refuseLate refuses those whose patience has run out.
+//
+// In an overload's first second, a thousand requests may join a line that does not stand yet. If they waited
+// out their patience, they would keep all of their client's connections, and its later calls would get no answer.
+// So while a line sheds, shortPatience holds for those who joined earlier too.
 func (l *line) refuseLate(now time.Time, refusal error) {
 	for class, waiters := range l.waiters {
+		hurried := Class(class) != Urgent && l.sheds(now)
 		l.waiters[class] = slices.DeleteFunc(waiters, func(w *waiter) bool {
-			late := !now.Before(w.until)
+			late := !now.Before(w.until) || hurried && now.Sub(w.since) >= shortPatience
 			if late {
 				w.answer <- refusal
 			}
