@@ -21,20 +21,23 @@ import (
 	"github.com/airpact/airpact/internal/rig/variant"
 )
 
-const nextVersion = int(variant.NextVersion)
-
-// twoPrograms is a pool whose nodes each run this program or another.
+// twoPrograms is a pool whose nodes each run an earlier program or a later one.
 type twoPrograms struct {
 	*pool.Pool
-	t           *testing.T
-	this, other string
+	t              *testing.T
+	earlier, later string
 }
 
-func startTwoPrograms(t *testing.T, providers int, edits []variant.Edit) *twoPrograms {
+// startBeforeVariant starts a pool of this program. Its later program is this one with the edits.
+func startBeforeVariant(t *testing.T, providers int, edits []variant.Edit) *twoPrograms {
 	effort.NeedsLong(t)
-	other, err := variant.Build(t.TempDir(), edits, "./cmd/airpact")
+	later, err := variant.Build(t.TempDir(), edits, "./cmd/airpact")
 	require.NoError(t, err)
-	p := &twoPrograms{newPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:providers]}), t, binary(t), other}
+	return startTwoPrograms(t, newPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:providers]}), later)
+}
+
+func startTwoPrograms(t *testing.T, laidOut *pool.Pool, later string) *twoPrograms {
+	p := &twoPrograms{laidOut, t, laidOut.Binary, later}
 	for _, n := range p.Nodes {
 		n.Env = []string{smallSnapshots}
 	}
@@ -84,10 +87,10 @@ func (p *twoPrograms) requireNothingSetAside(n *pool.Node) {
 	require.Empty(p.t, setAside)
 }
 
-// charter runs one of the other program's commands for a node's provider.
+// charter runs one of the later program's commands for a node's provider.
 func (p *twoPrograms) charter(at *pool.Node, args ...string) error {
 	args = slices.Concat([]string{"charter"}, args, []string{"--dir", filepath.Join(p.Dir, at.Provider)})
-	if output, err := exec.CommandContext(patient(p.t), p.other, args...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(patient(p.t), p.later, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil
@@ -142,14 +145,24 @@ func (p *twoPrograms) closeRegion() error {
 }
 
 func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
-	p := startTwoPrograms(t, 5, variant.NextRelease())
+	p := startBeforeVariant(t, 5, variant.NextRelease())
+	p.rollThroughGate(int(variant.NextVersion), func() { require.NoError(t, p.closeRegion()) }, func() {
+		require.ErrorContains(t, p.closeRegion(), "this version has none")
+	})
+}
+
+// rollThroughGate upgrades five providers under judged load, with drones in the air.
+// It calls beforeGate and afterGate while both programs run.
+func (p *twoPrograms) rollThroughGate(nextVersion int, beforeGate, afterGate func()) {
+	t := p.t
 	load := startJudgedLoad(t, p.Pool)
+	load.flyDrones(t)
 	load.awaitMore(t, 20)
 	first, fourth, last := p.Nodes[0], p.Nodes[9:12], p.Nodes[12:]
 	gate := filepath.Join(t.TempDir(), "gate.json")
 
 	t.Log("Three providers upgrade, which is too few for the gate.")
-	p.roll(p.other, p.Nodes[:9]...)
+	p.roll(p.later, p.Nodes[:9]...)
 	p.awaitGate(first, "waits for 1 of these providers")
 	require.NoError(t, p.charter(first, "propose", "--pool-version", fmt.Sprint(nextVersion), "--out", gate))
 	require.ErrorContains(t, p.charter(fourth[0], "sign", gate), "first upgrade")
@@ -162,21 +175,21 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 	require.ErrorContains(t, p.apply(gate), "3 good signatures and needs 4")
 
 	t.Log("The fourth upgrades, signs and goes back. One of its nodes then has only what the next release wrote.")
-	p.roll(p.other, fourth...)
+	p.roll(p.later, fourth...)
 	fourth[2].Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(fourth[2].Dir, node.DataDir)))
-	p.start(p.other, fourth[2])
+	p.start(p.later, fourth[2])
 	p.awaitAgreement(fourth...)
 	sign(fourth[0])
-	require.NoError(t, p.closeRegion())
+	beforeGate()
 	load.awaitMore(t, 20)
-	p.roll(p.this, fourth...)
+	p.roll(p.earlier, fourth...)
 	p.awaitGate(first, "waits for 1 of these providers")
 	require.ErrorContains(t, p.charter(first, "apply", gate), "would stop nodes of providers that signed it")
 
 	t.Log("The gate passes. The fifth provider has upgraded one mirror, and another is away.")
-	p.roll(p.other, fourth...)
-	p.roll(p.other, last[2])
+	p.roll(p.later, fourth...)
+	p.roll(p.later, last[2])
 	p.awaitGate(first, "an amendment with 4 signatures. It will stop the older nodes of "+last[0].Provider)
 	p.awaitVersions(nextVersion-1, nextVersion-1, p.Nodes...)
 	last[1].Stop()
@@ -193,18 +206,18 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 	for _, n := range crashed {
 		n.Kill()
 	}
-	p.start(p.other, crashed...)
+	p.start(p.later, crashed...)
 	require.NoError(t, <-applied)
-	p.start(p.this, last[1])
+	p.start(p.earlier, last[1])
 	p.awaitVersions(nextVersion, nextVersion, p.Nodes[:12]...)
-	require.ErrorContains(t, p.closeRegion(), "this version has none")
+	afterGate()
 
 	t.Log("The stragglers say why they have stopped, also after a crash, and their provider is served by its third node.")
 	p.requireStraggles(last[0])
 	p.requireStraggles(last[1])
 	load.awaitMore(t, 20)
 	last[0].Kill()
-	p.start(p.this, last[0])
+	p.start(p.earlier, last[0])
 	p.requireStraggles(last[0])
 	p.awaitVersions(nextVersion, nextVersion-1, last[2])
 	awaitNode(t, last[2], "says what its book waits for", func(s *client.Status) bool {
@@ -212,7 +225,7 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 	})
 
 	eventually(t, "the command line shows it", func() error {
-		shown, _ := exec.CommandContext(patient(t), p.other, "status", "--url", last[2].URL).CombinedOutput() // It fails unless all agree just now.
+		shown, _ := exec.CommandContext(patient(t), p.later, "status", "--url", last[2].URL).CombinedOutput() // It fails unless all agree just now.
 		if !regexp.MustCompile(fmt.Sprintf(`(?s)%s +%s +\S+ +%d *\n.*The gate of the book`, last[0].Name, last[0].Provider, nextVersion-1)).Match(shown) {
 			return fmt.Errorf("it shows:\n%s", shown)
 		}
@@ -225,25 +238,25 @@ func TestGateLetsProvidersUpgradeOneAtATimeUnderLoad(t *testing.T) {
 
 	t.Log("There is no way back now, and trying costs no data.")
 	first.Stop()
-	p.start(p.this, first)
+	p.start(p.earlier, first)
 	select {
 	case <-first.Exited():
 	case <-patient(t).Done():
 	}
 	require.Contains(t, first.LastWords(), "needs a later release")
-	p.start(p.other, first)
+	p.start(p.later, first)
 
 	t.Log("The stragglers upgrade, catch up, and take their book through its gate.")
 	for _, n := range last[:2] {
 		awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool { return allAgree(s.Book) })
 		n.Stop()
-		p.start(p.other, n)
+		p.start(p.later, n)
 		awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
 	}
 	p.awaitVersions(nextVersion, nextVersion, p.Nodes...)
 	p.awaitAgreement(p.Nodes...)
 	load.awaitMore(t, 20)
-	load.judge(t)
+	require.Positive(t, load.judge(t).Positions)
 }
 
 // seatOf returns the node that votes for a provider, or its first while the seat moves.
@@ -255,10 +268,10 @@ func (p *twoPrograms) seatOf(nodes []*pool.Node) *pool.Node {
 
 func TestGateThatWasForgottenStopsTheNodeAndKeepsItsData(t *testing.T) {
 	careless := append(variant.Price.Ungated(), variant.Renamed, variant.Edit{File: "internal/provider/book/gate.go", Old: "h.Write(o.value)", New: ""})
-	p := startTwoPrograms(t, 3, careless)
+	p := startBeforeVariant(t, 3, careless)
 	flight, mirror := file(t, operator(t, p.Describe().Providers[0]), 1), p.Nodes[2]
 	mirror.Stop()
-	p.start(p.other, mirror)
+	p.start(p.later, mirror)
 	others := p.Describe().Providers[0]
 	others.Nodes = others.Nodes[:2]
 	c, number := operator(t, others), 1
@@ -270,7 +283,7 @@ func TestGateThatWasForgottenStopsTheNodeAndKeepsItsData(t *testing.T) {
 	mirror.Stop()
 	p.requireNothingSetAside(mirror)
 
-	p.start(p.this, mirror)
+	p.start(p.earlier, mirror)
 	eventually(t, "the node serves again with the pool's program", func() error {
 		_, err := oneTry(t, mirror, mirror.Credentials().Operator).Flight(patient(t), flight.ID)
 		return err
@@ -291,7 +304,9 @@ func TestGateThatWasForgottenFailsARecordedLog(t *testing.T) {
 	require.NoError(t, record(nil, logs, "./internal/rules/index", "-run", "Terms|Gate"))
 	require.NoError(t, record(variant.NextRelease(), "-check", logs))
 	for _, change := range []variant.Change{variant.Verdict, variant.Price, variant.Field} {
-		require.ErrorContains(t, record(change.Ungated(), "-check", logs), "differs", change.Name)
+		for _, file := range []string{logs, "../../rules/index/testdata/89deb96.logs.gz"} {
+			require.ErrorContains(t, record(change.Ungated(), "-check", file), "differs", "%s, in %s", change.Name, file)
+		}
 	}
 }
 

@@ -108,7 +108,7 @@ func (load *judgedLoad) stop() {
 }
 
 // judge stops the load, reads every flight back, and checks every answer.
-func (load *judgedLoad) judge(t *testing.T) {
+func (load *judgedLoad) judge(t *testing.T) *check.Report {
 	load.stop()
 	for id, c := range load.clients {
 		for round := int64(4); round <= load.rounds[id].Load(); round += 4 {
@@ -121,6 +121,7 @@ func (load *judgedLoad) judge(t *testing.T) {
 	require.True(t, report.OK(), "%v", report)
 	require.Positive(t, min(report.Writes, report.Reads, report.Queries), "%v", report)
 	t.Logf("%d retries; %v", load.retries.Load(), report)
+	return report
 }
 
 // requireHealthy waits until each node is ready and has seen every provider

@@ -87,7 +87,7 @@ func TestArchiveAReleaseWithDronesInTheAir(t *testing.T) {
 	if version == "" {
 		t.Skip("set AIRPACT_ARCHIVE to a version, and AIRPACT_OLD_BINARY to its program")
 	}
-	p := newOldPool(t, lastRelease(t), 1)
+	p := newOldPool(t, lastRelease(t), 3, 1)
 	require.NoError(t, p.Start(patient(t)))
 	home, began := nodeClient(t, p.Nodes[0]), time.Now().Truncate(time.Second).UTC()
 	var was answers

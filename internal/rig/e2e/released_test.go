@@ -131,7 +131,7 @@ func TestArchiveARelease(t *testing.T) {
 	if version == "" {
 		t.Skip("set AIRPACT_ARCHIVE to a version, and AIRPACT_OLD_BINARY to its program")
 	}
-	p := newOldPool(t, lastRelease(t), 1)
+	p := newOldPool(t, lastRelease(t), 3, 1)
 	require.NoError(t, p.Start(patient(t)))
 	home := nodeClient(t, p.Nodes[0])
 	was := makeRecords(t, home, home.WithToken(p.Nodes[0].Credentials().Provider))

@@ -13,15 +13,16 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/versions"
 )
 
-// newOldPool has a release's program lay out a pool of three providers for itself to run.
-func newOldPool(t *testing.T, program string, nodes int) *pool.Pool {
+// newOldPool has a release's program lay out a pool for itself to run.
+func newOldPool(t *testing.T, program string, providers, nodes int) *pool.Pool {
 	dir := t.TempDir()
-	port, err := pool.FreeRange(0, 2*3*nodes)
+	port, err := pool.FreeRange(0, 2*providers*nodes)
 	require.NoError(t, err)
 	output, err := exec.Command(program, "init", "test-pool", "--dir", dir,
-		"--providers", "3", "--nodes", fmt.Sprint(nodes), "--port", fmt.Sprint(port), "127.0.0.1").CombinedOutput()
+		"--providers", fmt.Sprint(providers), "--nodes", fmt.Sprint(nodes), "--port", fmt.Sprint(port), "127.0.0.1").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	p, err := pool.Open(dir)
 	require.NoError(t, err)
@@ -52,18 +53,35 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	load.judge(t)
 }
 
-func lastRelease(t *testing.T) string {
-	program := os.Getenv("AIRPACT_OLD_BINARY")
+func lastRelease(t *testing.T) string { return releaseIn(t, "AIRPACT_OLD_BINARY") }
+
+func releaseIn(t *testing.T, variable string) string {
+	program := os.Getenv(variable)
 	if program == "" {
-		t.Skip("set AIRPACT_OLD_BINARY to the last release's program, as '.ci/run upgrade' does")
+		t.Skipf("set %s to a release's program, as '.ci/run upgrade' does", variable)
 	}
 	return program
 }
 
-// The steps are those of docs/upgrading.md, but one provider goes too early.
-func TestUpgradeFromTheLastRelease(t *testing.T) {
+func TestUpgradeRollsFromTheLastReleaseUnderLoad(t *testing.T) {
+	p := startTwoPrograms(t, newOldPool(t, lastRelease(t), 5, 3), binary(t))
+	// The checker knows only of the load's flights, so these lie where the load asks for none.
+	home, rival := operator(t, p.Describe().Providers[0]), operator(t, p.Describe().Providers[1])
+	flights := []*client.Flight{file(t, home, 9600)}
+	clearOneMore := func() {
+		flights = append(flights, file(t, home, 9600+len(flights)))
+		for _, flight := range flights {
+			requireBlocks(t, flight, rival)
+		}
+	}
+	p.rollThroughGate(int(versions.Newest), clearOneMore, clearOneMore)
+	clearOneMore()
+}
+
+// 280435f has no gate. The steps are those of docs/upgrading.md, but one provider goes too early.
+func TestUpgradeByAnAgreedStop(t *testing.T) {
 	t.Parallel()
-	p := newOldPool(t, lastRelease(t), 3)
+	p := newOldPool(t, releaseIn(t, "AIRPACT_UNGATED_BINARY"), 3, 3)
 	require.NoError(t, p.Start(patient(t)))
 	early, other := p.Nodes[:3], nodeClient(t, p.Nodes[3])
 	flights := []*client.Flight{file(t, nodeClient(t, early[0]), 1)}
@@ -90,10 +108,15 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 }
 
 // A fault run writes every kind of command, the standard's too, and its hashes are cosigned.
-func TestUpgradeReplaysTheLastReleasesFaultRun(t *testing.T) {
+func TestUpgradeReplaysAReleasesFaultRun(t *testing.T) {
 	t.Parallel()
+	t.Run("last", func(t *testing.T) { requireReplaysFaultRun(t, lastRelease(t)) })
+	t.Run("ungated", func(t *testing.T) { requireReplaysFaultRun(t, releaseIn(t, "AIRPACT_UNGATED_BINARY")) })
+}
+
+func requireReplaysFaultRun(t *testing.T, release string) {
 	dir := filepath.Join(t.TempDir(), "pool")
-	output, err := exec.Command(lastRelease(t), "chaos", "--seed", "11", "--faults", "pause", "--duration", "15s", "--scale", "0.002", "--dir", dir).CombinedOutput()
+	output, err := exec.Command(release, "chaos", "--seed", "11", "--faults", "pause", "--duration", "15s", "--scale", "0.002", "--dir", dir).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	p, err := pool.Open(dir)
 	require.NoError(t, err)
