@@ -189,7 +189,12 @@ func (c *Client) ActivateVersion(ctx context.Context, id, token string) (*Flight
 
 // End ends a flight and frees the rest of its sky.
 func (c *Client) End(ctx context.Context, id string) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/end"})
+	return c.EndVersion(ctx, id, "")
+}
+
+// EndVersion is End for the flight whose current token is token. It gets 412 if the plan has changed.
+func (c *Client) EndVersion(ctx context.Context, id, token string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/end", IfMatch: token})
 }
 
 // Check is a dry run: it says what would block the plan, and reserves nothing.

@@ -33,9 +33,9 @@ A repeated "on the ground" from before the take-off would land a hovering drone.
 
 ## Ending the flight
 
-The first rule was "parked in the last volume". A plan that comes home to reload is in its last volume at the stop, if its time margin is wide. So every earlier visit to that place must be over. A drone that overstays such a stop into the time of its last landing is still ended.
+The first rule was "parked in the last volume". A plan that comes home to reload is in its last volume at the stop, if its time margin is wide. So the second rule also demanded that every earlier visit to that place be over. A plan of one area was ended only in its last minute, since the real log below has a pilot who armed six times in one session.
 
-A plan of one area was at first ended at its first landing. The real log below showed that to be a wrong guess: its pilot armed six times in one session, once 4 s after the drone counted as parked. Such a flight now stays open until its last minute.
+That was still a guess, and five ordinary plans defeated it. The operator now [says which landing is the last](last-landing.md).
 
 ## The library
 

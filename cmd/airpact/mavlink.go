@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +22,19 @@ func mavlinkCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:     "mavlink SYSTEM=FLIGHT...",
-		Short:   "Report autopilots' positions to their flights, warn their pilots, and end each flight after its landing",
-		Example: "  airpact mavlink 1=order-7 2=order-8\n  airpact mavlink 1=order-7 --link serial:/dev/ttyUSB0:57600",
+		Short:   "Report autopilots' positions to their flights, and warn their pilots",
+		Example: "  airpact mavlink 1=order-7 2=order-8\n  airpact mavlink 1=order-7 --landings 1 --link serial:/dev/ttyUSB0:57600",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&address, "link", "udpin:127.0.0.1:14445", "udpin:HOST:PORT or tcpin:HOST:PORT to listen, udpout:HOST:PORT or tcp:HOST:PORT to call, or serial:DEVICE:BAUD")
-	cmd.Flags().BoolVar(&bridge.KeepOpen, "keep-open", false, "end no flight, so that its plan can be extended after the last landing")
+	cmd.Flags().IntVar(&bridge.Landings, "landings", 0, "end each flight after this many landings, counting every stop on the way (default: end none)")
+	cmd.Flags().Bool("keep-open", false, "end no flight, which is the default")
+	cmd.MarkFlagsMutuallyExclusive("landings", "keep-open")
 	return o.command(cmd, func(ctx context.Context, args []string) (err error) {
+		if bridge.Landings < 0 {
+			return fmt.Errorf("--landings is %d, and must not be negative", bridge.Landings)
+		}
+		signal.Ignore(syscall.SIGPIPE) // Reports go on if whatever reads the output has gone.
 		if bridge.Flights, err = flightsBySystem(args); err != nil {
 			return err
 		}

@@ -8,8 +8,8 @@ package mavlink
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
@@ -22,7 +22,8 @@ import (
 type Provider interface {
 	Flight(ctx context.Context, id string) (*client.Flight, error)
 	ReportPosition(ctx context.Context, id string, at client.Position) (*client.PositionResult, error)
-	End(ctx context.Context, id string) (*client.Flight, error)
+	Declare(ctx context.Context, id string, word client.Declaration) (*client.Flight, error)
+	EndVersion(ctx context.Context, id, token string) (*client.Flight, error)
 }
 
 // Link is what a Bridge needs of a *Port.
@@ -38,16 +39,18 @@ type Bridge struct {
 	Link     Link
 	// Flights has a flight's id for each system id. Other systems are ignored.
 	Flights map[byte]string
-	// KeepOpen leaves the ending of flights to their operator. It is off because a landed flight then holds its sky
-	// until its plan ends. Set it if a plan may be extended after its last landing. See journal/mavlink.md.
-	KeepOpen bool
-	// Say is given each piece of news, by one goroutine at a time.
+	// Landings is the number of the landing after which each flight is ended. With zero none is,
+	// and a landed flight holds its sky until its operator ends it or its plan is over.
+	Landings int
+	// Say is given each piece of news, by one goroutine at a time. It may block.
 	Say func(flight, news string)
 }
 
 // Run returns once every flight is over, or ctx ends. It fails at once if a flight cannot be read, or is closed.
+// It fails in the end if a flight is over whose drone was not seen to land.
 func (b Bridge) Run(ctx context.Context) error {
-	var saying sync.Mutex
+	out := newOutput(b.Say)
+	defer out.close()
 	escorts := map[byte]*escort{}
 	for system, id := range b.Flights {
 		flight, err := b.Provider.Flight(ctx, id)
@@ -57,12 +60,9 @@ func (b Bridge) Run(ctx context.Context) error {
 			return fmt.Errorf("flight %s is %s", id, flight.State)
 		}
 		escorts[system] = &escort{
-			provider: b.Provider, link: b.Link, system: system, id: id, keepOpen: b.KeepOpen, drone: newDrone(), flight: flight,
-			say: func(news string) {
-				saying.Lock()
-				defer saying.Unlock()
-				b.Say(id, news)
-			},
+			provider: b.Provider, link: b.Link, system: system, id: id, drone: newDrone(), flight: flight,
+			last: lastLanding{number: b.Landings, plan: flight.Volumes},
+			say:  func(news string) { out.say(id, news) },
 		}
 	}
 	finished := make(chan struct{})
@@ -83,5 +83,11 @@ func (b Bridge) Run(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	var failures []error
+	for _, e := range escorts {
+		if e.abandoned {
+			failures = append(failures, fmt.Errorf("flight %s is over, but its drone was not seen to land", e.id))
+		}
+	}
+	return errors.Join(failures...)
 }

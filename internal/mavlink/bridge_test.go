@@ -24,7 +24,7 @@ func TestADeliveryIsReportedAndEnded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
 				r.alter = alter
-				r.run(Bridge{})
+				r.run(Bridge{Landings: 1})
 				r.takeOff()
 				require.Equal(r, client.StatusGround, r.reports[0].Status)
 				before := len(r.reports)
@@ -47,6 +47,7 @@ func TestADeliveryIsReportedAndEnded(t *testing.T) {
 }
 
 func TestPositionsThatCannotBeTrustedAreSkipped(t *testing.T) {
+	const differ = "Airpact: position and fix differ, not reporting"
 	const noFix = "Airpact: no good fix, so not reporting"
 	for name, c := range map[string]struct {
 		alter   func(message.Message) bool
@@ -54,14 +55,15 @@ func TestPositionsThatCannotBeTrustedAreSkipped(t *testing.T) {
 	}{
 		"a 2D fix":          {changing(func(m *common.MessageGpsRawInt) { m.FixType = common.GPS_FIX_TYPE_2D_FIX }), noFix},
 		"a poor fix":        {changing(func(m *common.MessageGpsRawInt) { m.HAcc = 300_000 }), noFix},
-		"a frozen estimate": {changing(func(m *common.MessageGlobalPositionInt) { m.Lat = 385000000 }), noFix},
+		"a frozen estimate": {changing(func(m *common.MessageGlobalPositionInt) { m.Lat = 385000000 }), differ},
+		"a frozen height":   {changing(func(m *common.MessageGlobalPositionInt) { m.Alt -= 40_000 }), differ},
 		"no estimate":       {changing(func(m *common.MessageGlobalPositionInt) { m.Lat, m.Lon = 0, 0 }), noFix},
 		"a frozen stamp":    {changing(func(m *common.MessageGlobalPositionInt) { m.TimeBootMs = 120_000 }), "Airpact: wrong clock or slow link, not reporting"},
 		"a lost link":       {losing[message.Message], "Airpact: no position from the autopilot"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
-				r.run(Bridge{})
+				r.run(Bridge{Landings: 1})
 				r.takeOff()
 				r.move(35, 10, 0)
 				broke := time.Now()
@@ -80,7 +82,7 @@ func TestPositionsThatCannotBeTrustedAreSkipped(t *testing.T) {
 
 func TestAnOldFixVouchesForNothing(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.takeOff()
 		broke := time.Now()
 		r.alter = losing[*common.MessageGpsRawInt]
@@ -94,7 +96,7 @@ func TestNothingIsDatedByItsArrival(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.alter = losing[*common.MessageSystemTime]
 		r.delays = func() []int { return []int{16} }
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.takeOff()
 		require.Empty(r, r.reports)
 		require.Contains(r, r.texts, "Airpact: no SYSTEM_TIME, so not reporting")
@@ -107,7 +109,7 @@ func TestNothingIsDatedByItsArrival(t *testing.T) {
 func TestADroneThatIsCarriedToItsPadIsNotAirborne(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.flight.Volumes = r.flight.Volumes[:1]
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.move(10, 1.5, 0)
 		require.Empty(r, r.reports)
 		r.stay(60)
@@ -122,7 +124,7 @@ func TestAHoveringDroneIsNotLandedByOthersFramesOrOldOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
-				r.run(Bridge{})
+				r.run(Bridge{Landings: 1})
 				onPad := r.telemetry(0, 0)
 				r.takeOff()
 				r.move(35, 10, 0)
@@ -144,7 +146,7 @@ func TestAHoveringDroneIsNotLandedByOthersFramesOrOldOnes(t *testing.T) {
 
 func TestARebootInTheAirLandsNothing(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.takeOff()
 		r.delays = func() []int { return []int{0, 12} }
 		r.move(31, 10, 0)
@@ -170,7 +172,7 @@ func TestABadLinkAndABadNodeGiveNoWrongReport(t *testing.T) {
 				}
 				return delays
 			}
-			r.run(Bridge{})
+			r.run(Bridge{Landings: 1})
 			for range 2 {
 				r.stay(20)
 				r.booted, r.sequence = time.Now(), 0
@@ -184,6 +186,8 @@ func TestABadLinkAndABadNodeGiveNoWrongReport(t *testing.T) {
 				require.Zero(r, r.ends)
 			}
 			require.Greater(r, len(r.reports), 150)
+			require.Zero(r, r.declarations)
+			require.NotContains(r, r.news, string(twoDrones))
 			r.mend()
 			r.stay(115)
 			require.Equal(r, 1, r.ends)
@@ -191,47 +195,9 @@ func TestABadLinkAndABadNodeGiveNoWrongReport(t *testing.T) {
 	})
 }
 
-func TestOnlyTheLastLandingEndsTheFlight(t *testing.T) {
-	roundTrip := []client.Volume{over(0, 0, 900), over(200, 0, 910), over(0, 0, 920)}
-	twoTrips := func(stopUntil int) []client.Volume {
-		return []client.Volume{over(0, 0, 20), over(200, 0, 30), over(0, 0, stopUntil), over(200, 0, 910), over(0, 0, 920)}
-	}
-	for name, c := range map[string]struct {
-		plan      []client.Volume
-		out, back int
-		keepOpen  bool
-		ends      int
-	}{
-		"home again":              {plan: roundTrip, out: 20, back: 20, ends: 1},
-		"kept open":               {plan: roundTrip, out: 20, back: 20, keepOpen: true},
-		"a stop at the customer":  {plan: roundTrip, out: 20},
-		"a hop before it leaves":  {plan: roundTrip},
-		"home to reload":          {plan: twoTrips(900), out: 20, back: 20},
-		"home after the reload":   {plan: twoTrips(40), out: 20, back: 20, ends: 1},
-		"before its landing time": {plan: []client.Volume{over(0, 0, 900), over(200, 800, 920)}, out: 20},
-		"early in an area":        {plan: roundTrip[:1], out: 2},
-		"late in an area":         {plan: []client.Volume{over(0, 0, 80)}, out: 2, ends: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(r *rig) {
-				r.flight.Volumes = c.plan
-				r.run(Bridge{KeepOpen: c.keepOpen})
-				r.takeOff()
-				r.move(c.out, 10, 0)
-				r.move(c.back, -10, 0)
-				r.land()
-				r.stay(60)
-				require.Equal(r, client.StatusGround, r.last().Status)
-				require.Equal(r, c.ends, r.ends)
-				require.Equal(r, c.ends == 0, slices.Contains(r.texts, "Airpact: landed, and the flight stays open"))
-			})
-		})
-	}
-}
-
 func TestThePilotHearsOfAFlagWhileItStands(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.takeOff()
 		r.flight.Flags = []client.Flag{{Reason: "restriction", Reservation: "a"}, {Reason: "restriction", Reservation: "b"}}
 		r.stay(3)
@@ -245,7 +211,7 @@ func TestThePilotHearsOfAFlagWhileItStands(t *testing.T) {
 
 func TestAFrozenProviderIsToldOfAndOutlasted(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.run(Bridge{})
+		r.run(Bridge{Landings: 1})
 		r.takeOff()
 		r.frozen = true
 		r.move(35, 10, 0)
@@ -271,11 +237,12 @@ func TestAFlightThatIsClosedInTheAir(t *testing.T) {
 		client.StateEnded:     {"Airpact: flight has ended, no clearance", 0},
 	} {
 		simulate(t, func(r *rig) {
-			r.run(Bridge{})
+			r.run(Bridge{Landings: 1})
 			r.takeOff()
 			r.flight.State = state
 			r.move(10, 10, 0)
 			require.Contains(r, r.texts, c.warning)
+			r.move(25, 10, 0)
 			require.False(r, r.finished)
 			r.land()
 			r.stay(15)

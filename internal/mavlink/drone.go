@@ -12,116 +12,192 @@ import (
 )
 
 const (
-	// fixLife is how far apart in time a position and the fix that vouches for it may be.
-	fixLife = 3 * time.Second
-	// maxDisagreementM is how far apart they may be, beyond what speed and accuracy explain.
-	maxDisagreementM = 30
-	// worstAccuracyM is the worst that a node takes.
-	worstAccuracyM = 500
 	// A drone is still while it is slower than these, and within stillStepM of its last position.
 	stillSpeedMS, stillClimbMS, stillStepM = 1, 0.5, 2
-	// parkedAfter is how long a drone stands disarmed before its flight may end.
+	// parkedAfter is how long a drone stands disarmed before that counts as a landing.
 	parkedAfter = 5 * time.Second
+	// maxGap is the longest wait for a message that is not asked for. It is under fixLife and wordLife.
+	maxGap = 2 * time.Second
 )
 
-// fix is the satellite receiver's own latest solution.
-type fix struct {
-	good      bool
-	date      time.Time
-	point     client.LngLat
-	speedMS   float64 // Zero if it is not known, like accuracyM.
-	accuracyM float64
+// stage is how far a drone is through one trip. It goes from each to the next, and from any to flying.
+type stage int
+
+const (
+	waiting     stage = iota // It has not flown yet.
+	flying                   // It has moved while its autopilot said that it was flying.
+	touchedDown              // It has since been known to be on the ground.
+	stopped                  // It has since been parked, and that landing is counted.
+)
+
+// arrivals is when one kind of message last came, and how long after the one before.
+type arrivals struct {
+	last time.Time
+	gap  time.Duration
 }
 
 // drone works out what is known of one aircraft from its autopilot's messages. It has no I/O, and reads no clock.
 type drone struct {
-	heard map[uint32]time.Time // When each kind of message last came.
-	clock clock
-	fix   fix
+	heard    map[uint32]arrivals // By the kind of message.
+	clock    clock
+	fix      fix
+	identity identity
 	// latest is the newest position, sound or not, and sequence is the number of its frame.
 	latest   client.Position
 	sequence byte
 	// report is the newest position that may be reported. Its date never goes back.
 	report client.Position
-	// vouched is the date of the newest position that a fix bore out.
-	vouched time.Time
+	// doubt is what is wrong with latest.
+	doubt doubt
 
 	// saysArmed and saysLanded are the last words, which may be repeats. They never make a drone count as landed.
-	saysArmed        bool
-	saysLanded       common.MAV_LANDED_STATE
-	landed, disarmed word
-	// flown is set once the drone has moved while its autopilot said that it was flying.
-	flown bool
-	// origin is its first reported point, and farthest is the one that is furthest from there.
-	origin, farthest client.LngLat
+	saysArmed  bool
+	saysLanded common.MAV_LANDED_STATE
+	armedAt    time.Time // When a heartbeat last said armed.
+	// Either of landed and standby puts the drone on the ground. MAVLink defines standby as grounded.
+	landed, standby, disarmed word
+	stand                     stand
+	stage                     stage
+	landings                  int // One that is missed only keeps the flight open.
+	// tookOff is where its latest trip began, and travelled is whether that trip has led anywhere else.
+	tookOff   client.LngLat
+	travelled bool
 }
 
-func newDrone() *drone { return &drone{heard: map[uint32]time.Time{}} }
+func newDrone() *drone { return &drone{heard: map[uint32]arrivals{}} }
 
 func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
 	switch m := m.(type) {
 	case *common.MessageSystemTime:
-		d.clock.set(time.UnixMicro(int64(m.TimeUnixUsec)), milliseconds(m.TimeBootMs), now)
+		date := time.UnixMicro(int64(m.TimeUnixUsec))
+		booted := date.Add(-milliseconds(m.TimeBootMs))
+		credible := timely(date.Add(-maxDrift), now) || timely(date.Add(maxDrift), now)
+		if credible && d.identity.followsClock(&d.clock, date, booted, now) {
+			d.clock.set(date, booted)
+		}
 	case *common.MessageGpsRawInt:
-		d.hearFix(m, now)
+		d.hearFix(m, sequence, now)
 	case *common.MessageGlobalPositionInt:
 		d.hearPosition(m, sequence, now)
 	case *common.MessageExtendedSysState:
 		d.saysLanded = m.LandedState
-		if m.LandedState != common.MAV_LANDED_STATE_UNDEFINED {
-			d.landed.hear(m.LandedState == common.MAV_LANDED_STATE_ON_GROUND, sequence)
+		if m.LandedState == common.MAV_LANDED_STATE_ON_GROUND {
+			d.landed.hear(true, sequence)
+		} else if m.LandedState != common.MAV_LANDED_STATE_UNDEFINED {
+			d.forgetGround()
 		}
 	case *common.MessageHeartbeat:
 		d.saysArmed = m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0
-		d.disarmed.hear(!d.saysArmed, sequence)
-		if !d.saysArmed && m.SystemStatus == common.MAV_STATE_STANDBY { // MAVLink defines standby as grounded.
-			d.landed.hear(true, sequence)
+		if d.saysArmed {
+			d.armedAt = now
 		}
+		d.disarmed.hear(!d.saysArmed, sequence)
+		d.standby.hear(!d.saysArmed && m.SystemStatus == common.MAV_STATE_STANDBY, sequence)
 	default:
 		return
 	}
-	d.heard[m.GetID()] = now
+	came := arrivals{last: now}
+	if before, known := d.heard[m.GetID()]; known {
+		came.gap = now.Sub(before.last)
+	}
+	d.heard[m.GetID()] = came
 }
 
-func (d *drone) hearFix(m *common.MessageGpsRawInt, now time.Time) {
+func (d *drone) forgetGround() { d.landed, d.standby, d.disarmed = word{}, word{}, word{} }
+
+func (d *drone) hearFix(m *common.MessageGpsRawInt, sequence byte, now time.Time) {
 	accuracyM := 2 * float64(m.HAcc) / 1000 // h_acc is one standard deviation.
 	if m.FixType < common.GPS_FIX_TYPE_3D_FIX || accuracyM > worstAccuracyM {
 		d.fix.good = false // Its stamp is zero, or that of the last good fix.
 		return
 	}
-	date := d.clock.dateEither(m.TimeUsec)
+	date, inUTC := d.clock.dateEither(m.TimeUsec)
 	if !timely(date, now) || !date.After(d.fix.date) {
 		return
 	}
-	d.fix = fix{good: true, date: date, point: degrees(m.Lon, m.Lat), accuracyM: accuracyM}
+	if inUTC {
+		d.clock.mark = mark{date: date, arrived: now, sequence: sequence}
+	}
+	d.fix = fix{
+		good: true, date: date, point: degrees(m.Lon, m.Lat), altitudeM: float64(m.Alt) / 1000,
+		accuracyM: accuracyM, heightAccuracyM: 2 * float64(m.VAcc) / 1000,
+	}
 	if m.Vel != math.MaxUint16 {
 		d.fix.speedMS = float64(m.Vel) / 100
 	}
 }
 
 func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, now time.Time) {
+	d.clock.correct(milliseconds(m.TimeBootMs), sequence, now)
 	at := position(m, d.clock.date(milliseconds(m.TimeBootMs)))
 	if !timely(at.Time, now) || !at.Time.After(d.latest.Time) {
 		return
 	}
-	slow := *at.SpeedMS < stillSpeedMS && math.Abs(float64(m.Vz)/100) < stillClimbMS
+	climbMS := math.Abs(float64(m.Vz) / 100)
+	slow := *at.SpeedMS < stillSpeedMS && climbMS < stillClimbMS
 	still := slow && math.Hypot(distanceM(at.Point, d.latest.Point), at.AltitudeM-d.latest.AltitudeM) < stillStepM
-	sound := d.fix.bearsOut(at)
-	if !still || !sound { // An autopilot that reboots in the air says that it is landed and disarmed.
-		d.landed, d.disarmed = word{}, word{}
+	if d.doubt = d.fix.judge(at, climbMS); d.doubt == noDoubt {
+		d.doubt = d.whose(at, slow, now)
 	}
-	d.landed.settle(d.sequence, sequence, at.Time)
-	d.disarmed.settle(d.sequence, sequence, at.Time)
-	d.latest, d.sequence = at, sequence
-	if !sound {
-		return
+	if !d.saysArmed || d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND {
+		d.stand = stand{}
+	} else if d.doubt == noDoubt {
+		d.stand.see(at)
 	}
-	d.vouched = at.Time
-	d.flown = d.flown || (d.saysFlying(now) && !slow)
 	switch {
-	case d.landed.known():
+	case !still, d.stand.left: // An autopilot that reboots in the air says that it is landed and disarmed.
+		d.forgetGround()
+	case d.identity.shared(now): // The words may be the other drone's.
+		d.forgetGround()
+	case d.doubt != noDoubt && d.doubt != oldFix: // A wait for the next fix says nothing against a landing.
+		d.forgetGround()
+	}
+	for _, w := range []*word{&d.landed, &d.standby, &d.disarmed} {
+		w.settle(d.sequence, sequence, at.Time)
+	}
+	d.latest, d.sequence = at, sequence
+	if d.doubt == noDoubt {
+		d.take(at, slow, now)
+	}
+}
+
+// whose doubts a sound position that may be another drone's.
+func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
+	switch {
+	case d.identity.leaps(at, now):
+		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
+			d.identity.last = at
+		}
+		return twoDrones
+	case sameBoot(d.clock.booted, d.identity.flew):
+		return noDoubt
+	case d.identity.shared(now): // Nothing shows which of the two is the flight's.
+		return twoDrones
+	case d.stage != flying:
+		return noDoubt
+	}
+	// The drone was lost in the air, and an autopilot has booted since. One that stands somewhere may be a spare.
+	if !slow && (d.saysFlying(now) || distanceM(at.Point, d.identity.last.Point) <= samePlaceM) {
+		return noDoubt
+	}
+	return replaced
+}
+
+// take moves the drone to a position that is beyond doubt.
+func (d *drone) take(at client.Position, slow bool, now time.Time) {
+	d.identity.last = at
+	moves := d.stand.left || (d.saysFlying(now) && !slow)
+	if moves && d.stage != flying {
+		d.stage, d.tookOff, d.travelled = flying, at.Point, false
+	}
+	if d.stage == flying {
+		d.identity.flew = d.clock.booted
+		d.travelled = d.travelled || distanceM(at.Point, d.tookOff) > samePlaceM
+	}
+	switch {
+	case d.onGround():
 		at.Status = client.StatusGround
-	case d.flown || d.saysFlying(now):
+	case d.stage != waiting || d.saysFlying(now):
 		at.Status = client.StatusAirborne
 	default: // It is probably waiting on its pad, or being carried there. "Airborne" would raise a hazard.
 		return
@@ -129,13 +205,17 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	if d.fix.accuracyM > 0 {
 		at.AccuracyM = new(d.fix.accuracyM)
 	}
-	if d.report.Time.IsZero() {
-		d.origin, d.farthest = at.Point, at.Point
-	} else if distanceM(d.origin, at.Point) > distanceM(d.origin, d.farthest) {
-		d.farthest = at.Point
-	}
 	d.report = at
+	if d.stage == flying && d.onGround() {
+		d.stage = touchedDown
+	}
+	if d.stage == touchedDown && d.parked(now) {
+		d.stage = stopped
+		d.landings++
+	}
 }
+
+func (d *drone) onGround() bool { return d.landed.known() || d.standby.known() }
 
 func (d *drone) saysFlying(now time.Time) bool {
 	if d.saysLanded == common.MAV_LANDED_STATE_UNDEFINED || d.lacks(&common.MessageExtendedSysState{}, now) {
@@ -144,39 +224,54 @@ func (d *drone) saysFlying(now time.Time) bool {
 	return d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND
 }
 
-// bearsOut guards against an estimator that has failed: ArduPilot then sends its last position with a new stamp.
-func (f fix) bearsOut(at client.Position) bool {
-	apart := at.Time.Sub(f.date).Abs()
+// mayBeAloft reports whether anything suggests that the drone is in the air, with or without a position.
+func (d *drone) mayBeAloft(now time.Time) bool {
 	switch {
-	case !f.good || apart > fixLife:
-		return false
-	case at.Point == client.LngLat{} || !lngLat(at.Point).Valid():
+	case d.report.Status == client.StatusAirborne, d.saysFlying(now):
+		return true
+	case timely(d.identity.last.Time, now):
 		return false
 	}
-	return distanceM(at.Point, f.point) <= maxDisagreementM+f.accuracyM+max(f.speedMS, *at.SpeedMS)*apart.Seconds()
+	// With no position, nothing bears out "on the ground". A second drone's heartbeat may hide that this one is armed.
+	return now.Sub(d.armedAt) <= patience
 }
 
 // parked reports whether the drone has flown, and is known to stand disarmed on the ground now.
 func (d *drone) parked(now time.Time) bool {
-	down := d.flown && d.landed.known() && d.disarmed.known()
-	return down && d.disarmed.last.Sub(d.disarmed.since) >= parkedAfter && now.Sub(d.disarmed.last) <= wordLife
+	switch {
+	case d.stage < touchedDown, !d.onGround(), !d.disarmed.known():
+		return false
+	case d.doubt != noDoubt:
+		return false
+	}
+	return d.disarmed.last.Sub(d.disarmed.since) >= parkedAfter && now.Sub(d.disarmed.last) <= wordLife
 }
 
 func (d *drone) lacks(kind message.Message, now time.Time) bool {
-	return now.Sub(d.heard[kind.GetID()]) > patience
+	return now.Sub(d.heard[kind.GetID()].last) > patience
 }
 
-// trouble says why there is no position to report, or is empty.
+// needsMore reports whether a kind of message comes too seldom, as when PX4 thins its streams to fit a radio.
+func (d *drone) needsMore(kind message.Message, now time.Time) bool {
+	came := d.heard[kind.GetID()]
+	return max(came.gap, now.Sub(came.last)) > maxGap
+}
+
+// trouble says what is wrong with the telemetry, or is empty.
 func (d *drone) trouble(now time.Time) string {
 	switch {
 	case d.lacks(&common.MessageGlobalPositionInt{}, now):
 		return "no position from the autopilot"
+	case d.identity.shared(now):
+		return string(twoDrones)
 	case !timely(d.latest.Time, now) && d.lacks(&common.MessageSystemTime{}, now):
 		return "no SYSTEM_TIME, so not reporting"
 	case !timely(d.latest.Time, now):
 		return "wrong clock or slow link, not reporting"
-	case d.latest.Time.Sub(d.vouched) > fixLife:
-		return "no good fix, so not reporting"
+	case d.latest.Time.Sub(d.identity.last.Time) > fixLife:
+		return string(d.doubt)
+	case d.stand.left && !d.saysFlying(now):
+		return "autopilot says landed, but it has moved"
 	}
 	return ""
 }

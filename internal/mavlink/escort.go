@@ -2,6 +2,7 @@ package mavlink
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	askEvery    = 3 * time.Second
 	// patience bounds a call, and is how long something may be missing before the pilot is told.
 	patience = 5 * time.Second
+	// declareAfter is how long a drone may fly without its pool knowing.
+	declareAfter = 10 * time.Second
 )
 
 // escort serves one flight. Each of its jobs has a goroutine, so that a call that hangs delays no other.
@@ -26,20 +29,24 @@ type escort struct {
 	link     Link
 	system   byte
 	id       string
-	keepOpen bool
+	last     lastLanding
 	say      func(news string)
 
-	began    time.Time
-	reported time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
-	outcome  string               // What was last said of a report.
-	resting  bool                 // Whether the drone was last seen parked. Only follow uses it.
-	told     map[string]time.Time // When each standing warning was last sent. Only warn uses it.
+	began        time.Time
+	reported     time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
+	outcome      string               // What was last said of a report.
+	announced    int                  // The number of the last landing that the pilot was told of. Only follow uses it.
+	abandoned    bool                 // Whether the flight is over and its drone is lost. Only follow sets it.
+	unknownSince time.Time            // Since when the drone may have flown without its pool knowing. Only protect uses it.
+	told         map[string]time.Time // When each standing warning was last sent. Only warn uses it.
 
 	mu           sync.Mutex
 	drone        *drone
 	flight       *client.Flight // As it was last read.
 	failingSince time.Time      // Zero if the last report was answered.
 	readAt       time.Time
+	heardAt      time.Time // When the autopilot was last heard.
+	knownAloft   bool      // Whether the last report that was answered was from the air.
 	endSent      time.Time // An end may take effect even if it got no answer.
 }
 
@@ -64,11 +71,12 @@ func (e *escort) run(ctx context.Context) {
 	every(reportEvery, e.report)
 	every(reportEvery, func(context.Context) { e.warn() })
 	every(askEvery, func(context.Context) { e.ask() })
+	every(reportEvery, e.protect)
 	over := false
 	every(readEvery, func(ctx context.Context) {
 		if over { // The last text has had a period in which to leave.
 			finish()
-		} else if over = e.follow(ctx); over {
+		} else if over = e.follow(ctx); over && !e.abandoned {
 			e.announce("flight ended")
 		}
 	})
@@ -78,7 +86,8 @@ func (e *escort) run(ctx context.Context) {
 func (e *escort) hear(f frame.Frame) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.drone.hear(f.GetMessage(), f.GetSequenceNumber(), time.Now())
+	e.heardAt = time.Now()
+	e.drone.hear(f.GetMessage(), f.GetSequenceNumber(), e.heardAt)
 }
 
 // report sends the newest position. None is queued, since a newer one says more.
@@ -90,10 +99,15 @@ func (e *escort) report(ctx context.Context) {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)
+	overtaken := client.StatusOf(err) == http.StatusGone && at.Status == client.StatusGround // By the flight's end.
+	if overtaken || errors.Is(ctx.Err(), context.Canceled) {
+		return
+	}
 	outcome := "reporting: " + at.Status
 	e.mu.Lock()
 	if err == nil {
 		e.reported, e.failingSince = at.Time, time.Time{}
+		e.knownAloft = at.Status == client.StatusAirborne
 	} else if outcome = "a report failed: " + err.Error(); e.failingSince.IsZero() {
 		e.failingSince = at.Time
 	}
@@ -104,49 +118,41 @@ func (e *escort) report(ctx context.Context) {
 	}
 }
 
-// follow reads the flight, ends it if its drone has arrived, and reports whether nothing is left to do.
-func (e *escort) follow(ctx context.Context) (over bool) {
-	flight, err := e.provider.Flight(ctx, e.id)
-	if err != nil {
-		return false // The pilot is warned if this lasts.
-	}
+// protect declares a flight nonconforming if its drone has taken off and cannot be reported.
+//
+// The pool raises a hazard by itself when reports from the air stop. But silence from a drone that it last
+// saw on the ground, or never saw, tells it nothing, and the flight would expire with its drone in the air.
+func (e *escort) protect(ctx context.Context) {
+	now := time.Now()
 	e.mu.Lock()
-	e.flight, e.readAt = flight, time.Now()
-	at, farthest, parked := e.drone.report, e.drone.farthest, e.drone.parked(time.Now())
+	unreportable := e.drone.mayBeAloft(now) && !timely(e.drone.report.Time, now)
+	unknown := unreportable && !e.knownAloft && e.flight.State == client.StateActivated
 	e.mu.Unlock()
-	wasResting := e.resting
-	e.resting = parked
 	switch {
-	case flight.State == client.StateEnded: // A pilot who is still flying must go on being warned.
-		return at.Status != client.StatusAirborne || time.Since(at.Time) > time.Minute
-	case !parked:
-		return false
-	case e.keepOpen, flight.State != client.StateCancelled && !arrived(flight.Volumes, at, farthest):
-		if !wasResting {
-			e.announce("landed, and the flight stays open")
+	case !unknown:
+		e.unknownSince = time.Time{}
+	case e.unknownSince.IsZero():
+		e.unknownSince = now
+	case now.Sub(e.unknownSince) >= declareAfter:
+		// The flight is read afresh, so that a declaration of its operator's is left alone.
+		if flight, err := e.provider.Flight(ctx, e.id); err != nil || flight.State != client.StateActivated {
+			return
 		}
-		return false
+		e.unknownSince = now
+		if _, err := e.provider.Declare(ctx, e.id, client.Declaration{State: client.StateNonconforming}); err != nil {
+			e.say("the declaration failed: " + err.Error())
+			return
+		}
+		e.announce("flying unreported, hazard declared")
 	}
-	e.mu.Lock()
-	e.endSent = time.Now()
-	e.mu.Unlock()
-	// Ending a cancelled flight withdraws its hazard, and gets 410.
-	if _, err = e.provider.End(ctx, e.id); err != nil && client.StatusOf(err) != http.StatusGone {
-		e.say("the end failed: " + err.Error())
-		return false
-	}
-	e.mu.Lock()
-	e.flight = &client.Flight{State: client.StateEnded}
-	e.mu.Unlock()
-	return true
 }
 
-// ask requests each message that is not coming. ArduPilot sends no landed state until it is asked, and forgets at a reboot.
+// ask requests each message that comes seldom or never. ArduPilot sends no landed state until it is asked, and forgets at a reboot.
 func (e *escort) ask() {
 	const intervalUS = 500_000
 	for _, kind := range streams {
 		e.mu.Lock()
-		lacking := e.drone.lacks(kind, time.Now())
+		lacking := e.drone.needsMore(kind, time.Now())
 		e.mu.Unlock()
 		if lacking {
 			e.link.Send(e.system, &common.MessageCommandLong{

@@ -1,12 +1,19 @@
 package mavlink
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
 
 const (
 	// wordsNeeded is how often in a row an autopilot must say that it is on the ground.
 	wordsNeeded = 3
 	// wordLife is how long each such word counts.
 	wordLife = 3 * time.Second
+	// An armed drone has left the ground once it is this far up or down, or across, whatever it says.
+	leftUpM, leftAcrossM = 5, 30
 )
 
 // word is something that an autopilot says with no date, such as "landed" or "disarmed".
@@ -43,3 +50,17 @@ func (w *word) settle(after, before byte, date time.Time) {
 }
 
 func (w *word) known() bool { return w.count >= wordsNeeded }
+
+// stand catches an autopilot that has missed its take-off, and says "on the ground" as it flies.
+// It lasts for as long as the autopilot says that it is both armed and on the ground.
+type stand struct {
+	from client.Position // Where it began to say so.
+	left bool            // Whether it has since been too far from there.
+}
+
+func (s *stand) see(at client.Position) {
+	if s.from.Time.IsZero() {
+		s.from = at
+	}
+	s.left = s.left || math.Abs(at.AltitudeM-s.from.AltitudeM) > leftUpM || distanceM(at.Point, s.from.Point) > leftAcrossM
+}

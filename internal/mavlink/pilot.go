@@ -26,7 +26,7 @@ func (e *escort) warnings(now time.Time) []string {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.flight.State == client.StateEnded {
-		if e.drone.report.Status == client.StatusAirborne {
+		if e.heardAt.IsZero() || e.drone.mayBeAloft(now) {
 			return []string{"flight has ended, no clearance"}
 		}
 		return nil

@@ -52,6 +52,11 @@ func open(where gomavlib.EndpointConf) (*Port, error) {
 		OutSystemID:      1,    // It is required, but Send gives each frame its own.
 		HeartbeatDisable: true, // An autopilot could take it for its ground station's, and miss the loss of that.
 	}}
+	// A connection that a mobile network has forgotten is silent, and never closes. It must be
+	// replaced well within the 60 s of silence after which a flight is nonconforming.
+	if _, calls := where.(gomavlib.EndpointTCPClient); calls {
+		p.node.IdleTimeout = patience
+	}
 	if err := p.node.Initialize(); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // The log is of a made-up flight, encoded by node-mavlink 2.3.0. From 5 s the drone climbs for 10 s at 3 m/s, flies
@@ -26,7 +27,7 @@ func TestAnotherImplementationsFrames(t *testing.T) {
 		require.NoError(r, err)
 		defer port.Close()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
-		r.run(Bridge{Link: port})
+		r.run(Bridge{Link: port, Landings: 1})
 		for len(log) > 0 { // Each frame follows its time, and has 12 bytes besides its payload.
 			date, end := time.UnixMicro(int64(binary.BigEndian.Uint64(log))), 8+12+int(log[9])
 			r.sleep(time.Until(date))
@@ -44,6 +45,23 @@ func TestAnotherImplementationsFrames(t *testing.T) {
 		require.Greater(r, len(r.reports), 60)
 		require.Equal(r, 1, r.ends)
 	})
+}
+
+func TestASilentConnectionIsReplaced(t *testing.T) {
+	effort.NeedsFull(t)
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	port, err := Open("tcp:" + listener.Addr().String())
+	require.NoError(t, err)
+	defer port.Close()
+	require.Less(t, port.node.IdleTimeout, 30*time.Second, "a flight may be silent for only 60 s")
+	first, err := listener.Accept()
+	require.NoError(t, err)
+	defer first.Close()
+	second, err := listener.Accept()
+	require.NoError(t, err)
+	second.Close()
 }
 
 func TestAddresses(t *testing.T) {

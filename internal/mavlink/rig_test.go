@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,11 @@ type rig struct {
 	texts        []string
 	asked        []uint32
 	finished     bool
+	failure      error // What Run returned.
+	news         []string
+	declarations int
+	// beforeEnd runs while an end is on its way.
+	beforeEnd func()
 }
 
 func simulate(t *testing.T, test func(r *rig)) {
@@ -68,13 +74,14 @@ func simulate(t *testing.T, test func(r *rig)) {
 		time.Sleep(time.Until(start) - step/2)
 		r := &rig{
 			T: t, history: map[int64]truth{}, booted: start.Add(-100 * time.Second), onWay: map[int][]frame.Frame{}, frames: make(chan frame.Frame, 1000),
-			flight: client.Flight{State: client.StateActivated, Volumes: []client.Volume{over(0, 0, 900), over(175, 0, 910), over(350, 0, 920)}},
+			flight: client.Flight{State: client.StateActivated, Token: "first", Volumes: []client.Volume{over(0, 0, 900), over(175, 0, 910), over(350, 0, 920)}},
 		}
 		r.mend()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		test(r)
 		r.checkReports()
+		require.NoError(r, r.failure)
 	})
 }
 
@@ -84,15 +91,23 @@ func (r *rig) mend() {
 }
 
 func (r *rig) run(b Bridge) {
-	b.Provider, b.Flights, b.Say = r, map[byte]string{system: "parcel"}, func(_, news string) { r.Log(time.Since(start), news) }
+	b.Provider, b.Flights = r, map[byte]string{system: "parcel"}
+	if b.Say == nil {
+		b.Say = func(_, news string) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.Log(time.Since(start), news)
+			r.news = append(r.news, news)
+		}
+	}
 	if b.Link == nil {
 		b.Link = r
 	}
 	go func() {
-		assert.NoError(r, b.Run(r.Context()))
+		err := b.Run(r.Context())
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.finished = true
+		r.finished, r.failure = true, err
 	}()
 	r.sleep(step / 2) // So that the bridge's ticks fall between the autopilot's.
 }
@@ -166,7 +181,7 @@ func (r *rig) telemetry(northMS, upMS float64) []message.Message {
 	return []message.Message{
 		heartbeat,
 		&common.MessageSystemTime{TimeUnixUsec: uint64(time.Now().UnixMicro()), TimeBootMs: uint32(up.Milliseconds())},
-		&common.MessageGpsRawInt{TimeUsec: uint64(up.Microseconds()), FixType: common.GPS_FIX_TYPE_3D_FIX, Lat: lat, Lon: -970500000, Vel: uint16(math.Abs(northMS) * 100)},
+		&common.MessageGpsRawInt{TimeUsec: uint64(up.Microseconds()), FixType: common.GPS_FIX_TYPE_3D_FIX, Lat: lat, Lon: -970500000, Alt: int32((padM + r.upM) * 1000), Vel: uint16(math.Abs(northMS) * 100)},
 		&common.MessageExtendedSysState{LandedState: landed},
 		&common.MessageGlobalPositionInt{TimeBootMs: uint32(up.Milliseconds()), Lat: lat, Lon: -970500000, Alt: int32((padM + r.upM) * 1000), Vx: int16(northMS * 100), Vz: int16(-upMS * 100)},
 	}
@@ -224,11 +239,29 @@ func (r *rig) Flight(ctx context.Context, _ string) (*client.Flight, error) {
 	return r.call(ctx, func() {})
 }
 
-func (r *rig) End(ctx context.Context, _ string) (*client.Flight, error) {
-	return r.call(ctx, func() { r.ends, r.flight.State = r.ends+1, client.StateEnded })
+func (r *rig) EndVersion(ctx context.Context, _, token string) (*client.Flight, error) {
+	var refusal error
+	flight, err := r.call(ctx, func() {
+		if r.beforeEnd != nil {
+			r.beforeEnd()
+		}
+		if token != "" && token != r.flight.Token {
+			refusal = &client.Error{Status: http.StatusPreconditionFailed}
+			return
+		}
+		r.ends, r.flight.State = r.ends+1, client.StateEnded
+	})
+	return flight, errors.Join(err, refusal)
+}
+
+func (r *rig) Declare(ctx context.Context, _ string, word client.Declaration) (*client.Flight, error) {
+	return r.call(ctx, func() { r.declarations, r.flight.State = r.declarations+1, word.State })
 }
 
 func (r *rig) ReportPosition(ctx context.Context, _ string, at client.Position) (*client.PositionResult, error) {
-	_, err := r.call(ctx, func() { r.reports = append(r.reports, at) })
+	flight, err := r.call(ctx, func() { r.reports = append(r.reports, at) })
+	if err == nil && flight.State == client.StateEnded {
+		return nil, &client.Error{Status: http.StatusGone}
+	}
 	return &client.PositionResult{}, err
 }

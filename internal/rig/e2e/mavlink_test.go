@@ -41,7 +41,7 @@ func TestMavlinkFliesAFlightWhileANodeIsKilled(t *testing.T) {
 	require.NoError(t, err)
 
 	a := newAutopilot(t)
-	bridge := background(t, "mavlink", "7=parcel", "--dir", p.Dir, "--link", "udpout:"+a.socket.LocalAddr().String())
+	bridge := background(t, "mavlink", "7=parcel", "--landings", "1", "--dir", p.Dir, "--link", "udpout:"+a.socket.LocalAddr().String())
 	reported := func(status string) func() bool {
 		since := time.Now()
 		return func() bool {
@@ -118,7 +118,7 @@ func (a *autopilot) stayUntil(latitude float64, upM int32, what string, done fun
 		for _, m := range []message.Message{
 			heartbeat, &common.MessageExtendedSysState{LandedState: landed},
 			&common.MessageSystemTime{TimeUnixUsec: uint64(now.UnixMicro()), TimeBootMs: at.TimeBootMs},
-			&common.MessageGpsRawInt{TimeUsec: uint64(now.UnixMicro()), FixType: common.GPS_FIX_TYPE_3D_FIX, Lat: at.Lat, Lon: at.Lon}, &at,
+			&common.MessageGpsRawInt{TimeUsec: uint64(now.UnixMicro()), FixType: common.GPS_FIX_TYPE_3D_FIX, Lat: at.Lat, Lon: at.Lon, Alt: at.Alt}, &at,
 		} {
 			require.NoError(a, a.writer.Write(m))
 		}

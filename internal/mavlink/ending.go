@@ -1,0 +1,119 @@
+package mavlink
+
+// This file decides when a flight is ended, and when its escort may leave.
+
+import (
+	"context"
+	"net/http"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// lostAfter is how long the drone of a closed flight may be silent before its escort gives up warning it.
+const lostAfter = time.Minute
+
+// lastLanding is the operator's word on which landing ends a flight.
+//
+// Volumes cannot say that: a round trip and a one-way trip may book the very same ones.
+type lastLanding struct {
+	number int             // Zero if the operator has not said.
+	plan   []client.Volume // The plan of which it was said.
+}
+
+// reached reports whether a drone that is parked has finished a plan.
+func (l lastLanding) reached(d *drone, plan []client.Volume) bool {
+	switch {
+	case l.number == 0, d.landings < l.number:
+		return false
+	case !reflect.DeepEqual(plan, l.plan): // A new plan may have more stops.
+		return false
+	}
+	// A landing that nobody planned uses up the count. So the plan may still show that this one is not the last.
+	at, end := d.report, endOf(plan)
+	leadsAway := slices.ContainsFunc(plan, func(v client.Volume) bool { return !covers(v, at.Point) })
+	if leadsAway && !d.travelled { // It has only hopped on its pad.
+		return false
+	}
+	return slices.ContainsFunc(plan, func(v client.Volume) bool {
+		return v.End.Equal(end) && !v.Start.After(at.Time) && covers(v, at.Point)
+	})
+}
+
+func endOf(plan []client.Volume) (end time.Time) {
+	for _, v := range plan {
+		if v.End.After(end) {
+			end = v.End
+		}
+	}
+	return end
+}
+
+// isOver reports whether a flight needs no more reports. A cancelled flight's drone may fly the rest of its plan unawares.
+func isOver(flight *client.Flight, now time.Time) bool {
+	return flight.State == client.StateEnded || (flight.State == client.StateCancelled && now.After(endOf(flight.Volumes)))
+}
+
+// follow reads the flight, ends it after its last landing, and reports whether nothing is left to do.
+func (e *escort) follow(ctx context.Context) (over bool) {
+	flight, err := e.provider.Flight(ctx, e.id)
+	if err != nil {
+		return false // The pilot is warned if this lasts.
+	}
+	now := time.Now()
+	e.mu.Lock()
+	e.flight, e.readAt = flight, now
+	parked := e.drone.parked(now)
+	finished := parked && e.last.reached(e.drone, flight.Volumes)
+	landings := e.drone.landings
+	down := !e.heardAt.IsZero() && !e.drone.mayBeAloft(now)
+	lost := min(now.Sub(e.heardAt), now.Sub(e.began)) > lostAfter
+	e.mu.Unlock()
+	switch {
+	case isOver(flight, now):
+		e.abandoned = lost && !down
+		return down || lost
+	case finished:
+		return e.end(ctx, flight.Token)
+	case parked && landings > e.announced && flight.State != client.StateCancelled:
+		e.announced = landings
+		e.announce("landed, and the flight stays open")
+	}
+	return false
+}
+
+// end ends the flight, unless its plan has changed since it was read with this token.
+func (e *escort) end(ctx context.Context, token string) (ended bool) {
+	e.mu.Lock()
+	e.endSent = time.Now()
+	e.mu.Unlock()
+	_, err := e.provider.EndVersion(ctx, e.id, token)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch status := client.StatusOf(err); {
+	case err == nil, status == http.StatusGone: // Ending a cancelled flight withdraws its hazard, and gets 410.
+		e.flight = &client.Flight{State: client.StateEnded}
+		return true
+	case status == http.StatusPreconditionFailed: // No end with that token can take effect any more.
+		e.endSent = time.Time{}
+	default:
+		e.say("the end failed: " + err.Error())
+	}
+	return false
+}
+
+// covers reports whether a point is within a volume's outline.
+func covers(v client.Volume, point client.LngLat) bool {
+	outline := geo.Volume{CeilingM: 1, Start: v.Start.UnixMicro(), End: v.End.UnixMicro()}
+	if v.Circle != nil {
+		outline.Center, outline.RadiusM = lngLat(v.Circle.Center), v.Circle.RadiusM
+	}
+	for _, corner := range v.Polygon {
+		outline.Polygon = append(outline.Polygon, lngLat(corner))
+	}
+	area, err := geo.NewArea(outline)
+	return err == nil && area.OutlineHolds(0, lngLat(point))
+}

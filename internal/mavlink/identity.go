@@ -1,0 +1,66 @@
+package mavlink
+
+// This file tells a flight's drone from another that has the same system id, as a spare fresh from the factory does.
+// A router gives both one address, so they are told apart by when they booted and by where they are.
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	// samePlaceM is how far apart two positions may be and count as one place.
+	samePlaceM = 50
+	// fastestMS bounds how far one drone gets between two positions. It is the speed at which a node sees a jump.
+	fastestMS = 150
+)
+
+// identity is what is known of which drone is the flight's.
+type identity struct {
+	// flew is the boot time of the autopilot that last flew this flight. It is zero until one has.
+	flew time.Time
+	// last is the newest position that was taken for the flight's drone.
+	last client.Position
+	// leapedTo is where a position last came from that the flight's drone could not have reached.
+	leapedTo client.LngLat
+	// otherHeard is when a second drone last showed itself.
+	otherHeard time.Time
+}
+
+// shared reports whether a second drone is using the system id.
+func (i *identity) shared(now time.Time) bool { return now.Sub(i.otherHeard) <= patience }
+
+// followsClock reports whether a SYSTEM_TIME may be from the flight's drone, whose clock so far is c.
+func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
+	switch {
+	case c.booted.IsZero(), sameBoot(booted, c.booted), sameBoot(booted, i.flew):
+		return true
+	case booted.After(c.latest.Add(-maxDrift)): // It booted after the other fell silent, so this may be a reboot.
+		return true
+	case date.Before(c.booted.Add(maxDrift)): // A late frame from before a reboot.
+		return false
+	case !sameBoot(c.booted, i.flew) && now.Sub(c.latest) > maxAge+maxDrift: // The first never flew, and is switched off.
+		return true
+	}
+	i.otherHeard = now
+	return false
+}
+
+// leaps reports whether a position is out of the drone's reach. Two drones that were switched on together differ only so.
+// A spare stays out of reach for as long as it is heard, however long the flight's own drone is silent.
+func (i *identity) leaps(at client.Position, now time.Time) bool {
+	apartM := distanceM(at.Point, i.last.Point)
+	switch {
+	case i.last.Time.IsZero(), apartM <= samePlaceM:
+		return false
+	case apartM > samePlaceM+fastestMS*max(at.Time.Sub(i.last.Time), time.Second).Seconds():
+		i.leapedTo = at.Point
+	case !i.shared(now), distanceM(at.Point, i.leapedTo) > samePlaceM:
+		return false
+	}
+	i.otherHeard = now
+	return true
+}
+
+func sameBoot(a, b time.Time) bool { return a.Sub(b).Abs() <= maxDrift }

@@ -1,0 +1,24 @@
+# Which landing is the last, and which drone is the flight's
+
+## The problem
+
+`airpact mavlink` worked out from a plan's volumes whether a landing was the last. On real processes, five ordinary plans were [ended at a stop](bug-flight-ended-at-a-stop.md), and a rival was cleared onto the drone.
+
+| Option | Outcome |
+|---|---|
+| Mend the guess for each plan | Not built. A round trip and a one-way trip may book the very same volumes, so no rule over volumes is right for both |
+| Never end a flight | Safe, and now the default. By itself it keeps a pad booked until the plan is over |
+| Follow the autopilot's mission | Not built. A reload may be two missions in one flight, and a drone flown by hand has none |
+| The operator counts the landings | Chosen, as `--landings`. A landing that is missed keeps the flight open |
+
+A count is used up too soon by a landing that nobody planned. So the volumes keep a veto: they can show that a landing is not the last, but never that it is. A count is also void once the plan changes. One case is left: after an uncounted landing, a stop at the last pad within the last volume's time is taken for the end.
+
+## Telling two drones apart
+
+| Option | Outcome |
+|---|---|
+| Bind a flight to one sender's address | Not built. A router or a ground station gives all drones one address, and a mobile network changes one drone's |
+| MAVLink's signatures | Not built. They keep strangers out, but a fleet's spare has the fleet's key |
+| Boot time and place | Chosen. A reboot cannot be before the drone was last heard, and a drone cannot leap |
+
+Boot times within 6 s count as one, since PX4 steps its clock by 5 s. Drones that were switched on together are told apart by the leap, which needs both to be heard at once and over 200 m apart. A second drone that boots after the first was lost in the air, and then flies, is taken for the first with a new battery. Nothing in the telemetry that is read tells those two apart.
