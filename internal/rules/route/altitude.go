@@ -15,6 +15,15 @@ import (
 // homeOffGroundM is how far a file's home may be from known ground. It covers rounding, and the error of the built-in sea level.
 const homeOffGroundM = 3
 
+// homeUse is what a flight has made of the height that its file gives for home.
+type homeUse int
+
+const (
+	notNeeded homeUse = iota
+	believed
+	offTheGround
+)
+
 // level places the sea or the ground under an outline, if it is known.
 func (f *flight) level(surface mission.Reference, under *geo.Volume) (_ span, known bool) {
 	level, lacking := f.site.Level(string(surface), under)
@@ -141,8 +150,12 @@ func (f *flight) homeAltitude() span {
 	// The file's figure never reaches the aircraft. It may be left over from another site, or be a copy of the flying height.
 	const advice = "give the take-off's true height above sea level"
 	ground, known := f.level(mission.Ground, &geo.Volume{Center: *at})
+	if f.fileHome == notNeeded {
+		f.fileHome = believed
+	}
 	switch offM := max(ground.low-home.high, home.low-ground.high); {
 	case known && offM > homeOffGroundM:
+		f.fileHome = offTheGround
 		f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home, at %.0f m, is %.0f m from the ground there; %s", *elevationM, offM, advice))
 	case known && f.likeHome != nil:
 		return home.with(ground)

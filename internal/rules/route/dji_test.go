@@ -136,3 +136,71 @@ func TestAnotherAppsFileIsRefusedByName(t *testing.T) {
 		requireRefusal(t, request(`{"type": "FeatureCollection", "features": [`+zone+","+zone+"]}"), "holds geozones, and no route")
 	}
 }
+
+func flownBy(model int, file string) *Request {
+	info := fmt.Sprintf("<missionConfig><droneInfo><droneEnumValue>%d</droneEnumValue></droneInfo>", model)
+	return with(request(strings.Replace(file, "<missionConfig>", info, 1)), fromHome)
+}
+
+func TestAMiniMayCrawlWhenItIsToldToHurry(t *testing.T) {
+	at := func(speedMS float64) string {
+		return wpml("autoLand", wayline(0, speedMS, "", [3]float64{0, 0, 60}, [3]float64{0, 2000, 60}))
+	}
+	fast, slow := seenAt([3]float64{0, 1000, 60}, 118), seenAt([3]float64{0, 1000, 60}, 430)
+	checkSightings(t, flownBy(68, at(12.7)), []sighting{fast, slow}, nil)
+	checkSightings(t, flownBy(68, at(12)), []sighting{fast}, []sighting{slow})
+	checkSightings(t, flownBy(77, at(12.7)), []sighting{fast}, []sighting{slow})
+}
+
+func TestAnM350MayCurveAStraightLine(t *testing.T) {
+	file := wpml("autoLand", wayline(0, 10, "toPointAndPassWithContinuityCurvature", [][3]float64{{0, 0, 60}, {0, 1000, 60}, {1000, 1000, 60}, {1000, 0, 60}}...))
+	file = strings.ReplaceAll(file, "</Placemark>", "<useStraightLine>1</useStraightLine></Placemark>")
+	straight, curved := seenAt([3]float64{500, 1000, 60}, 190), seenAt([3]float64{500, 1125, 60}, 190)
+	checkSightings(t, flownBy(89, file), []sighting{straight, curved}, nil)
+	checkSightings(t, flownBy(77, file), []sighting{straight}, []sighting{curved})
+}
+
+var asInATemplate = strings.NewReplacer("<executeHeightMode>", "<waylineCoordinateSysParam><heightMode>", "</executeHeightMode>", "</heightMode></waylineCoordinateSysParam>")
+
+func TestWaylinesMayStateTheirHeightsAsATemplateDoes(t *testing.T) {
+	file := asInATemplate.Replace(wpml("autoLand", wayline(0, 10, "", [3]float64{0, 0, 60}, [3]float64{0, 1000, 60})))
+	checkSightings(t, flownBy(77, file), []sighting{seenAt([3]float64{0, 500, 60}, 85)}, nil)
+	requireRefusal(t, flownBy(77, strings.ReplaceAll(file, "relativeToStartPoint", "EGM96")), "has executeHeightMode")
+	requireRefusal(t, request(zipped(t, "wpmz/template.kml", strings.ReplaceAll(file, "executeHeight", "height"))), "use a KMZ that also has a waylines.wpml")
+}
+
+func TestATemplateMustAgreeWithItsWaylines(t *testing.T) {
+	route := func(points ...[3]float64) string {
+		return wpml("autoLand", wayline(0, 10, "coordinateTurn", points...))
+	}
+	a, b, c := [3]float64{0, 0, 60}, [3]float64{0, 1000, 60}, [3]float64{1000, 1000, 60}
+	waylines := route(a, b, c)
+	survey := func(corners string) string {
+		return wpml("autoLand", "<Folder><Placemark><Polygon><outerBoundaryIs><LinearRing><coordinates>"+corners+"</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark></Folder>")
+	}
+	changed := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(waylines) }
+	const hover = "<actionGroup><action><actionActuatorFuncParam><hoverTime>90</hoverTime></actionActuatorFuncParam></action></actionGroup>"
+	for _, each := range []struct{ template, differsIn string }{
+		{waylines, ""},
+		{wpml("goHome"), ""},
+		{survey("-93,45 -93,45.009 -92.987,45.009"), ""},
+		{survey("-93,45 -93,45.009 -93.02,45.009"), "the area that is surveyed"},
+		{route(a, c, b), "the coordinates of waypoint 2"},
+		{route(a, b), "their number of waypoints, 2 and 3"},
+		{changed(">60<", ">90<"), "the height of waypoint 1"},
+		{changed("<Folder>", "<Folder><globalHeight>90</globalHeight>", "<Point>", "<useGlobalHeight>1</useGlobalHeight><Point>"), "the height of waypoint 1"},
+		{changed("relativeToStartPoint", "EGM96"), "heightMode"},
+		{changed(">10<", ">4<"), "the waypointSpeed of waypoint 1"},
+		{changed("autoLand", "goHome"), "finishAction"},
+		{changed("<Point>", hover+"<Point>"), "the actions of waypoint 1"},
+		{changed("coordinateTurn", "toPointAndPassWithContinuityCurvature", "<Point>", "<useStraightLine>0</useStraightLine><Point>"), "the waypointTurnMode of waypoint 2"},
+	} {
+		template := strings.ReplaceAll(asInATemplate.Replace(each.template), "executeHeight", "height")
+		r := with(request(zipped(t, "wpmz/template.kml", template, "wpmz/waylines.wpml", waylines)), fromHome)
+		if each.differsIn == "" {
+			checkSightings(t, r, []sighting{seenAt([3]float64{0, 500, 60}, 85)}, nil)
+		} else {
+			requireRefusal(t, r, "differ in "+each.differsIn)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,5 +50,35 @@ func TestAHomeThatHasAFlyingHeightIsNotTrusted(t *testing.T) {
 		volumes, err := planOf(with(r, known))
 		require.NoError(t, err)
 		require.True(t, volumes.Contains(geo.LngLat{Lng: -93, Lat: latitudeAt(500)}, 222+40, after(75)))
+	}
+}
+
+func TestAHomeMayBeInFeet(t *testing.T) {
+	inMetres, inFeet, between := northAt(500, 75), northAt(500, 75), northAt(500, 75)
+	inMetres[2], inFeet[2], between[2] = 250-28+40, 250*0.3048-28+40, 170
+	r := with(request(rows(takeOff, north, landHere)), func(r *Request) { r.Aircraft = "copter" })
+	checkSightings(t, r, []sighting{inMetres, inFeet}, []sighting{between})
+	r.GroundElevationM = []float64{60, 260}
+	checkSightings(t, r, []sighting{inMetres, inFeet}, []sighting{between})
+	r.GroundElevationM = []float64{240, 260}
+	checkSightings(t, r, []sighting{inMetres}, []sighting{inFeet})
+	r.GroundElevationM, r.TakeoffElevationM = nil, new(250*0.3048)
+	checkSightings(t, r, []sighting{inFeet}, []sighting{inMetres})
+}
+
+func TestARowZeroThatMayBeFlownIsRefused(t *testing.T) {
+	for row, want := range map[string]string{
+		"3 22 0 0 0 0 45 -93 100": "line 2 is row 0 and has command 22",
+		"3 16 0 0 0 0 45 -93 100": "line 2 is row 0 and its frame puts it 100 m in the air",
+		"3 16 0 0 0 0 45 -93 0":   "",
+		"0 0 0 0 0 0 0 0 0":       "",
+	} {
+		r := with(request(strings.Replace(rows(takeOff, north, landHere), "0 16 0 0 0 0 45 -93 250", row, 1)), fromHome)
+		r.Aircraft = "copter"
+		if want != "" {
+			requireRefusal(t, r, want)
+			r.Autopilot = "ardupilot"
+		}
+		checkSightings(t, r, []sighting{northAt(500, 75)}, nil)
 	}
 }

@@ -110,6 +110,7 @@ type flight struct {
 	firstAt *geo.LngLat
 	// likeHome is an item whose altitude makes that of the file's home doubtful, or nil.
 	likeHome  *mission.Item
+	fileHome  homeUse
 	steps     int
 	followedM float64
 	moves     []move

@@ -232,7 +232,7 @@ func TestRefusals(t *testing.T) {
 		"line 4 opens a parachute":                            rows(takeOff, "0 208 2 0 0 0 0 0 0"),
 		"save it as UTF-8":                                    "Q\x00G\x00C\x00",
 		`with both "a.kml" and "b.kml"`:                       zipped(t, "a.kml", "", "b.kml", ""),
-		"is a DJI template":                                   strings.ReplaceAll(fixture(t, "waylines.wpml"), "executeHeightMode", "heightMode"),
+		"is a DJI template":                                   strings.ReplaceAll(fixture(t, "waylines.wpml"), "executeHeight", "height"),
 		"is over 4 MiB once it is unzipped":                   zipped(t, "a.kml", strings.Repeat(" ", 5<<20)),
 		"line 4 has command 36":                               rows(takeOff, "3 36 0 0 0 0 45.009 -93 40"),
 		"line 3 leaves the ground but":                        rows("3 22 0 0 0 0 0 0 nan"),

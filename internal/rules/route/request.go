@@ -79,7 +79,7 @@ func (r *Request) fly(terrain *heights.Terrain, cut slicing) ([]Flight, error) {
 	flights, volumes := make([]Flight, len(choices)), 0
 	for k, cruiseM := range choices {
 		f := flight{request: r, mission: m, site: site, cruiseM: cruiseM}
-		if flights[k], err = f.plan(cut); err != nil {
+		if flights[k], err = planEachReading(&f, cut); err != nil {
 			return nil, err
 		}
 		volumes += flights[k].Plan.Len()
@@ -227,6 +227,10 @@ func (r *Request) checkFit(m *mission.Mission, site *heights.Site) error {
 		{r.Autopilot != "" && m.Flyers&(mission.ArduPilot|mission.PX4) == 0, "autopilot", "is for a .plan or a .waypoints file; leave it out"},
 		{r.Aircraft == timetable && !isLine, "aircraft", "may be timetable only for a line, since an autopilot flies a mission at its own pace"},
 		{r.Aircraft != "" && r.Aircraft != "copter" && m.Flyers == mission.DJI, "aircraft", "must be copter for a DJI or Litchi mission"},
+		{
+			m.FlownHome != "" && r.Autopilot != "ardupilot", "file",
+			m.FlownHome + ", so PX4 may fly it and others take it for home; put a row for home before it, or set autopilot to ardupilot",
+		},
 		{r.Stops != nil && !isLine, "stops", "is for a line; put a hold time or a payload drop in the mission itself"},
 		{len(r.Stops) > 0 && r.Stops[len(r.Stops)-1].Waypoint >= len(m.Items), "stops", "names a waypoint beyond the route's last; they count from 0"},
 		{len(r.Stops) > 0 && r.Aircraft == "aeroplane", "stops", "needs an aircraft that hovers"},

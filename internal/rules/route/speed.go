@@ -131,8 +131,10 @@ func (f *flight) changeSpeed(it *mission.Item) {
 	for k := range f.speeds {
 		old := f.speeds[k]
 		f.speeds[k] = changed(1<<k, old, f.ownSpeeds(), kind, speedMS)
-		if it.OrSpeedMS != 0 {
-			f.speeds[k][across] = f.speeds[k][across].with(changed(1<<k, old, f.ownSpeeds(), kind, it.OrSpeedMS)[across])
+		for _, otherMS := range []float64{it.OrSpeedMS, it.FallbackMS} {
+			if otherMS != 0 {
+				f.speeds[k][across] = f.speeds[k][across].with(changed(1<<k, old, f.ownSpeeds(), kind, otherMS)[across])
+			}
 		}
 		// ArduPilot obeys once the condition is met, and not at all if it reaches the next waypoint first.
 		for direction := 0; f.conditional && direction < len(old); direction++ {

@@ -30,6 +30,10 @@ type Mission struct {
 	// Home is where it takes off, and HomeElevationM how far that is above sea level. Either may be nil.
 	Home           *geo.LngLat
 	HomeElevationM *float64
+	// HomeMayBeInFeet says that the file does not fix the unit of HomeElevationM.
+	HomeMayBeInFeet bool
+	// FlownHome, unless it is empty, says how the row that was taken for home looks like an item to fly.
+	FlownHome string
 	// Rally lists the other places to which it may return.
 	Rally []Item
 	// Finishes lists what may follow the last item. If it is empty, the autopilot decides.
@@ -124,6 +128,8 @@ type Item struct {
 	LingerS float64
 	// OrSpeedMS, if it is not zero, is a speed that a DoChangeSpeed may set in place of its own.
 	OrSpeedMS float64
+	// FallbackMS, if it is not zero, is the speed that an app may set if it refuses the file's.
+	FallbackMS float64
 }
 
 // Reference is what an altitude is measured from.

@@ -23,18 +23,33 @@ func Read(content, pick string) (*Mission, error) {
 	if len(content) > MaxBytes {
 		return nil, errTooLarge
 	}
-	if strings.HasPrefix(content, "PK") {
-		inside, err := unzip(content)
-		if err != nil {
-			return nil, err
-		}
-		content = inside
+	if !strings.HasPrefix(content, "PK") {
+		return readUnzipped(content, pick)
 	}
+	flown, template, err := unzip(content)
+	if err != nil {
+		return nil, err
+	}
+	m, err := readUnzipped(flown, pick)
+	if err != nil || template == "" {
+		return m, err
+	}
+	return m, checkTemplate(template, flown)
+}
+
+func asText(content string) (string, error) {
 	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content)
 	if err != nil || strings.Contains(text, "\x00") {
-		return nil, errors.New("is not text in UTF-8, or in UTF-16 with a byte-order mark; save it as UTF-8")
+		return "", errors.New("is not text in UTF-8, or in UTF-16 with a byte-order mark; save it as UTF-8")
 	}
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), nil
+}
+
+func readUnzipped(content, pick string) (*Mission, error) {
+	text, err := asText(content)
+	if err != nil {
+		return nil, err
+	}
 	switch start := strings.TrimSpace(text); {
 	case start == "":
 		return nil, errors.New("is empty")
@@ -55,10 +70,11 @@ var errUnknownFormat = errors.New(`is not a QGroundControl .plan, a Mission Plan
 	`KML, KMZ, GPX, GeoJSON, DJI WPML or a Litchi CSV (with the columns latitude and longitude)`)
 
 // unzip returns what is flown in an archive: DJI's waylines, or else its one KML file, or else its one file.
-func unzip(content string) (string, error) {
+// With DJI's waylines it also returns their template, if there is one.
+func unzip(content string) (flown, template string, _ error) {
 	archive, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 	if err != nil {
-		return "", errors.New("is a damaged zip archive; over HTTP, send a KMZ as file_base64 and not as text")
+		return "", "", errors.New("is a damaged zip archive; over HTTP, send a KMZ as file_base64 and not as text")
 	}
 	for _, ending := range []string{".wpml", ".kml", ""} {
 		var found []*zip.File
@@ -69,12 +85,24 @@ func unzip(content string) (string, error) {
 			}
 		}
 		if len(found) > 1 {
-			return "", fmt.Errorf("is an archive with both %.80q and %.80q; unzip it and use the one to fly", found[0].Name, found[1].Name)
+			return "", "", fmt.Errorf("is an archive with both %.80q and %.80q; unzip it and use the one to fly", found[0].Name, found[1].Name)
 		} else if len(found) == 1 {
-			return inflate(found[0])
+			if flown, err = inflate(found[0]); err == nil && ending == ".wpml" {
+				template, err = templateIn(archive)
+			}
+			return flown, template, err
 		}
 	}
-	return "", errors.New("is an empty archive")
+	return "", "", errors.New("is an empty archive")
+}
+
+func templateIn(archive *zip.Reader) (string, error) {
+	for _, file := range archive.File {
+		if strings.EqualFold(path.Base(strings.ReplaceAll(file.Name, `\`, "/")), "template.kml") {
+			return inflate(file)
+		}
+	}
+	return "", nil
 }
 
 func inflate(file *zip.File) (string, error) {

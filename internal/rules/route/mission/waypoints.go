@@ -15,7 +15,7 @@ func readWaypoints(text string) (*Mission, error) {
 	if err := checkRows(text); err != nil {
 		return nil, err
 	}
-	m := &Mission{Flyers: ArduPilot | PX4, Unprojected: true}
+	m := &Mission{Flyers: ArduPilot | PX4, Unprojected: true, HomeMayBeInFeet: true}
 	var mark decimalMark
 	version, lines, place, lastID := "", 0, 0, -1
 	for row := range strings.Lines(text) {
@@ -42,7 +42,7 @@ func readWaypoints(text string) (*Mission, error) {
 		case isHome && written != 0:
 			err = fmt.Errorf("%s has index %d, so some ground stations would fly it and others take it for home; put row 0, which is home, before it", name, written)
 		case isHome:
-			err = m.setHome(it)
+			m.FlownHome, err = unlikeHome(it), m.setHome(it)
 		default:
 			err = m.add(it)
 		}
@@ -52,6 +52,20 @@ func readWaypoints(text string) (*Mission, error) {
 		place, lastID = place+1, written
 	}
 	return m, nil
+}
+
+// unlikeHome says how a row 0 looks like an item to fly, or is empty. A script may write no row for home, since PX4 keeps none.
+func unlikeHome(it Item) string {
+	const noCommand = 0 // Mission Planner writes this when it has no home.
+	switch {
+	case it.Command != NavWaypoint && it.Command != DoSetHome && it.Command != noCommand:
+		return fmt.Sprintf("%s is row 0 and has command %d", it.Name, it.Command)
+	case it.Command != NavWaypoint, it.AltitudeM == 0:
+		return ""
+	case it.Reference == Takeoff, it.Reference == Ground:
+		return fmt.Sprintf("%s is row 0 and its frame puts it %v m in the air", it.Name, it.AltitudeM)
+	}
+	return ""
 }
 
 // columnsOf parts a row at tabs, spaces or semicolons, so that a comma can be a

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -21,6 +22,17 @@ const liftOffM = 1.2
 // maxWaylines is the most that one flight takes in turn.
 const maxWaylines = 100
 
+// aboveStart is DJI's name for heights above the take-off.
+const aboveStart = "relativeToStartPoint"
+
+// DJI Fly is reported to open a Mini 4 Pro's mission that is faster than djiFlyMostMS at djiFlyDefaultMS.
+const djiFlyMostMS, djiFlyDefaultMS = 12, 2.5
+
+// m350 is a droneEnumValue, and enterprise lists those of the aircraft that DJI Fly does not fly: the M300, M30, M3E, M350 and M3D.
+const m350 = "89"
+
+var enterprise = []string{"60", "67", "77", m350, "91"}
+
 var wpmlFinishes = map[string]Finish{"goHome": Return, "noAction": Hover, "autoLand": Land, "gotoFirstWaypoint": FirstWaypoint}
 
 // readWPML flies all the waylines in turn, unless one is picked.
@@ -31,8 +43,8 @@ func readWPML(document *element, pick string) (*Mission, error) {
 		name := "wayline " + folder.text("waylineId")
 		waylines = append(waylines, line{strings.TrimSpace(name), func(m *Mission) error { return m.addWayline(config, folder) }})
 	}
-	if document.find("Folder", "executeHeightMode") == nil {
-		return nil, errors.New("is a DJI template, which is not what the aircraft flies; use the whole KMZ, or the waylines.wpml in it")
+	if document.find("Folder", "executeHeightMode") == nil && document.find("Folder", "Placemark", "executeHeight") == nil {
+		return nil, errors.New("is a DJI template, with no executeHeightMode or executeHeight; use a KMZ that also has a waylines.wpml, as DJI Pilot 2 exports it")
 	}
 	if pick != "" {
 		chosen, err := choose(waylines, pick)
@@ -57,7 +69,34 @@ func readWPML(document *element, pick string) (*Mission, error) {
 			}
 		}
 	}
+	if !slices.Contains(enterprise, config.text("droneInfo", "droneEnumValue")) {
+		m.allowForDJIFly()
+	}
 	return m, nil
+}
+
+// allowForDJIFly lets the whole mission be flown at the app's default speed, if any of its own is too high for the app.
+func (m *Mission) allowForDJIFly() {
+	if !slices.ContainsFunc(m.Items, func(it Item) bool {
+		return it.Command == DoChangeSpeed && max(it.Params[1], it.OrSpeedMS) > djiFlyMostMS
+	}) {
+		return
+	}
+	for k := range m.Items {
+		if it := &m.Items[k]; it.Command == DoChangeSpeed {
+			it.FallbackMS = djiFlyDefaultMS
+		}
+	}
+}
+
+// heightMode says what a wayline's heights are above. Some planners state that only as a template does. Of a template's
+// modes, only that for the take-off means the same in a wayline.
+func heightMode(wayline *element) string {
+	mode := wayline.text("executeHeightMode")
+	if mode == "" && wayline.text("waylineCoordinateSysParam", "heightMode") == aboveStart {
+		return aboveStart
+	}
+	return mode
 }
 
 func (m *Mission) addWayline(config, folder *element) error {
@@ -65,7 +104,7 @@ func (m *Mission) addWayline(config, folder *element) error {
 	if !known {
 		return fmt.Errorf("has finishAction %.40q; use goHome, noAction, autoLand or gotoFirstWaypoint", config.text("finishAction"))
 	}
-	mode := folder.text("executeHeightMode")
+	mode, model := heightMode(folder), config.text("droneInfo", "droneEnumValue")
 	reference, known := map[string]Reference{"WGS84": Ellipsoid, "relativeToStartPoint": Takeoff, "realTimeFollowSurface": Ground}[mode]
 	if !known {
 		return fmt.Errorf("has executeHeightMode %.40q; use WGS84, relativeToStartPoint or realTimeFollowSurface", mode)
@@ -89,7 +128,7 @@ func (m *Mission) addWayline(config, folder *element) error {
 		name := points.nextName()
 		ownMS, err := placemark.number("waypointSpeed")
 		if err == nil {
-			err = points.addWPMLPoint(placemark, reference)
+			err = points.addWPMLPoint(placemark, reference, model)
 		}
 		if err != nil {
 			return fmt.Errorf("%s %s", name, strings.TrimPrefix(err.Error(), name+" "))
@@ -116,7 +155,7 @@ func (m *Mission) addWayline(config, folder *element) error {
 	return m.addDJIPoints(points.Items, speeds, *cmp.Or(transitMS, speedMS))
 }
 
-func (m *Mission) addWPMLPoint(placemark *element, reference Reference) error {
+func (m *Mission) addWPMLPoint(placemark *element, reference Reference, model string) error {
 	heightM, errHeight := placemark.number("executeHeight")
 	dampingM, errDamping := placemark.number("waypointTurnParam", "waypointTurnDampingDist")
 	stayS, errStay := lingerS(placemark.all("actionGroup"))
@@ -128,9 +167,11 @@ func (m *Mission) addWPMLPoint(placemark *element, reference Reference) error {
 	}
 	it := &m.Items[before]
 	it.Reference, it.AltitudeM, it.LingerS, it.Params[1] = reference, *heightM, stayS, *cmp.Or(dampingM, new(0.0))
-	switch mode := placemark.text("waypointTurnParam", "waypointTurnMode"); mode {
-	case "", "coordinateTurn", "toPointAndStopWithDiscontinuityCurvature":
-	case "toPointAndStopWithContinuityCurvature", "toPointAndPassWithContinuityCurvature":
+	switch mode := placemark.text("waypointTurnParam", "waypointTurnMode"); {
+	case mode == "", mode == "coordinateTurn", mode == "toPointAndStopWithDiscontinuityCurvature":
+	case mode == passOnCurve && model == m350: // It is reported to fly wide arcs in spite of useStraightLine.
+		it.Command = NavSpline
+	case isCurve(mode):
 		if placemark.text("useStraightLine") != "1" {
 			it.Command = NavSpline
 		}
@@ -138,6 +179,12 @@ func (m *Mission) addWPMLPoint(placemark *element, reference Reference) error {
 		return fmt.Errorf("has waypointTurnMode %.60q, which is none of DJI's four", mode)
 	}
 	return nil
+}
+
+const passOnCurve = "toPointAndPassWithContinuityCurvature"
+
+func isCurve(turnMode string) bool {
+	return turnMode == passOnCurve || turnMode == "toPointAndStopWithContinuityCurvature"
 }
 
 // lingerS is the longest that groups of actions hold the aircraft. Those that run along a leg do not.
