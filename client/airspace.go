@@ -135,6 +135,8 @@ type Obstacles struct {
 	// ClearHigherM and ClearLowerM are how much higher, and lower, the main route could cruise to be clear with no delay, if that was found.
 	ClearHigherM float64 `json:"clear_higher_m,omitzero"`
 	ClearLowerM  float64 `json:"clear_lower_m,omitzero"`
+	// Flags are those that an activated flight would keep, although its dry run is not blocked.
+	Flags []Flag `json:"flags,omitempty"`
 	// Alternative is the plan that a dry run would be granted, as in Flight.
 	Alternative int    `json:"alternative,omitempty"`
 	Next        string `json:"next,omitempty"`

@@ -179,6 +179,14 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 			o.sayf("It is clear if it cruises %g m lower, and the ground allows.", found.ClearLowerM)
 		}
 		switch delay := found.EarliestDelayS; {
+		case cleared && len(found.Flags) > 0:
+			if *delay > 0 {
+				o.sayf("It would be delayed by %v.", inSeconds(*delay))
+			}
+			o.sayf("It is allowed, but not clear. The flight would stay flagged:")
+			for _, flag := range found.Flags {
+				o.sayf("  %s  %s", flag.Reason, flag.Reservation)
+			}
 		case cleared && *delay == 0:
 			o.sayf("It is clear.")
 		case cleared:

@@ -109,7 +109,7 @@ func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *inde
 		o.EarliestDelayUS = &delay
 	}
 	if request != nil && v.Outcome == index.Done {
-		o.Alternative = &v.Alternative
+		o.Alternative, o.Flags = &v.Alternative, v.Flags
 	} else if request != nil && v.Delay == 0 {
 		p.adviseHeights(ctx, o, commit, request)
 	}

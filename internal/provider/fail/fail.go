@@ -126,6 +126,8 @@ type Obstacles struct {
 	ClearHigherM, ClearLowerM float64
 	// Alternative is the plan that a dry run would be granted, or nil.
 	Alternative *int
+	// Flags are the overlaps that a dry run's flight may keep, since it is already flying.
+	Flags []*index.Entry
 }
 
 // ErrCallForgotten answers a repeat of a call whose first try may have been forgotten.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -98,6 +99,14 @@ func (c *Call) writeObstacles(o *provider.Obstacles) {
 	}
 	if o.Alternative != nil {
 		c.out = strconv.AppendInt(append(c.out, `,"alternative":`...), int64(*o.Alternative), 10)
+	}
+	if len(o.Flags) > 0 {
+		c.out = append(c.out, `,"flags":[`...)
+		for _, flag := range o.Flags {
+			c.out = appendName(append(c.out, `{"reason":`...), news.FlagReason(flag))
+			c.out = append(AppendID(append(c.out, `,"reservation":`...), flag.ID), "},"...)
+		}
+		c.out = closeList(c.out)
 	}
 	if conflictsAt != lastID || missedAt != lastID {
 		c.out = appendOptional(c.out, `,"next":`, conflictsAt.String()+"."+missedAt.String())

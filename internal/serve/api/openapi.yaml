@@ -1685,6 +1685,7 @@ components:
         clear_higher_m: {type: number, format: double, description: "How much higher the main route could cruise to be clear with no delay, if that was found. Plain volumes get none."}
         clear_lower_m: {type: number, format: double, description: "The same, lower. The ground is not looked at."}
         alternative: {type: integer, description: The plan that a dry run would be granted.}
+        flags: {$ref: "#/components/schemas/Flags"}
         next: {type: string}
     Terms:
       type: object

@@ -141,6 +141,7 @@ export interface components {
             clear_lower_m?: number;
             /** @description The plan that a dry run would be granted. */
             alternative?: number;
+            flags?: components["schemas"]["Flags"];
             next?: string;
         };
         /** Plan */

@@ -188,6 +188,7 @@ class Obstacles(BaseModel):
     """The least delay that would clear the plan, if one was found."""
 
     error: Problem | None = None
+    flags: list[Flag] | None = None
     meetings: list[Meeting] | None = None
     """Which volume of the plan meets which of this page's conflicts, and when."""
 
