@@ -172,3 +172,18 @@ func TestABlockedOutputHoldsNothingUp(t *testing.T) {
 		require.Contains(r, r.texts, "Airpact: flight flagged: restriction")
 	})
 }
+
+func TestAHazardIsRenewedWhileItsDroneIsHeardToFly(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		r.alter = losing[*common.MessageGpsRawInt]
+		r.stay(60)
+		require.Zero(r, r.declarations, "the pool sees this silence for itself")
+		r.flight.State = client.StateNonconforming
+		r.stay(300)
+		require.Equal(r, 2, r.declarations)
+		r.sleep(time.Hour)
+		require.Equal(r, 2, r.declarations, "a drone that is not heard may have landed")
+	})
+}

@@ -21,6 +21,8 @@ const (
 	patience = 5 * time.Second
 	// declareAfter is how long a drone may fly without its pool knowing.
 	declareAfter = 10 * time.Second
+	// renewEvery is well within the five minutes that a hazard lasts.
+	renewEvery = 2 * time.Minute
 )
 
 // escort serves one flight. Each of its jobs has a goroutine, so that a call that hangs delays no other.
@@ -122,29 +124,41 @@ func (e *escort) report(ctx context.Context) {
 //
 // The pool raises a hazard by itself when reports from the air stop. But silence from a drone that it last
 // saw on the ground, or never saw, tells it nothing, and the flight would expire with its drone in the air.
+// A hazard also lapses, so it is renewed for as long as the autopilot is heard.
 func (e *escort) protect(ctx context.Context) {
 	now := time.Now()
-	e.mu.Lock()
-	unreportable := e.drone.mayBeAloft(now) && !timely(e.drone.report.Time, now)
-	unknown := unreportable && !e.knownAloft && e.flight.State == client.StateActivated
-	e.mu.Unlock()
+	wait, needed := e.declarationWait(now)
 	switch {
-	case !unknown:
+	case !needed:
 		e.unknownSince = time.Time{}
 	case e.unknownSince.IsZero():
 		e.unknownSince = now
-	case now.Sub(e.unknownSince) >= declareAfter:
-		// The flight is read afresh, so that a declaration of its operator's is left alone.
-		if flight, err := e.provider.Flight(ctx, e.id); err != nil || flight.State != client.StateActivated {
-			return
-		}
-		e.unknownSince = now
+	case now.Sub(e.unknownSince) >= wait:
+		// With no volumes, this leaves alone any that the operator has declared. A contingent flight stays so.
 		if _, err := e.provider.Declare(ctx, e.id, client.Declaration{State: client.StateNonconforming}); err != nil {
+			e.unknownSince = now.Add(patience - wait) // It is tried again after that long.
 			e.say("the declaration failed: " + err.Error())
 			return
 		}
+		e.unknownSince = now
 		e.announce("flying unreported, hazard declared")
 	}
+}
+
+// declarationWait says whether the drone needs a declaration, and after how long.
+func (e *escort) declarationWait(now time.Time) (wait time.Duration, needed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.drone.mayBeAloft(now) || timely(e.drone.report.Time, now) {
+		return 0, false
+	}
+	switch e.flight.State {
+	case client.StateActivated:
+		return declareAfter, !e.knownAloft
+	case client.StateNonconforming, client.StateContingent:
+		return renewEvery, now.Sub(e.heardAt) <= lostAfter/2
+	}
+	return 0, false
 }
 
 // ask requests each message that comes seldom or never. ArduPilot sends no landed state until it is asked, and forgets at a reboot.

@@ -255,7 +255,15 @@ func (r *rig) EndVersion(ctx context.Context, _, token string) (*client.Flight, 
 }
 
 func (r *rig) Declare(ctx context.Context, _ string, word client.Declaration) (*client.Flight, error) {
-	return r.call(ctx, func() { r.declarations, r.flight.State = r.declarations+1, word.State })
+	flight, err := r.call(ctx, func() {
+		if r.declarations++; r.flight.State == client.StateActivated {
+			r.flight.State = word.State
+		}
+	})
+	if err == nil && flight.State == client.StateEnded {
+		return nil, &client.Error{Status: http.StatusGone}
+	}
+	return flight, err
 }
 
 func (r *rig) ReportPosition(ctx context.Context, _ string, at client.Position) (*client.PositionResult, error) {
