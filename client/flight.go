@@ -66,7 +66,7 @@ type Flight struct {
 	HandoffOverdue string `json:"handoff_overdue,omitempty"`
 	// Details is filled in when the flight is read or listed.
 	Details json.RawMessage `json:"details,omitempty"`
-	// DetailsMissing says that this plan's request was never acknowledged. Repeating it saves the details.
+	// DetailsMissing says that the provider has lost the flight's details. Send them again in a change.
 	DetailsMissing bool `json:"details_missing,omitempty"`
 	// Unrecorded says that the flight closed between a backup and the loss of its provider's book. Its plan
 	// and details are as of that backup, and unless its timeline shows how it closed, State is a guess.

@@ -8,4 +8,4 @@
 
 **Fix.** A change is proposed only once its details are saved, so no crash leaves an acknowledged flight without them. That costs a change one round of the book. A first filing still does both at once, since nothing of it has been acknowledged. The sweep also keeps the name of any flight whose version has no record, as after a restore. And a node no longer counts an unanswered filing as named when the book lacks it, so it is under `unnamed` at every node.
 
-**Tests.** `TestAChangeIsNotProposedUntilItsDetailsAreSaved`, `TestTheSweepKeepsTheNameOfAFlightWhoseDetailsAreLost`, `TestAFilingThatLeftNoRecordIsUnnamedAtItsOwnNodeToo`.
+**Tests.** `TestAChangeIsNotProposedUntilItsDetailsAreSaved`, `TestTheSweepKeepsTheNameOfAFlightWhoseDetailsAreLost`, `TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky`.

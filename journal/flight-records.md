@@ -2,7 +2,7 @@
 
 ## The problem
 
-A clearance is one round of agreement only if the book write runs beside the index commit. Then either can succeed alone, refused plans leave records behind, and whatever deletes those can race a retry of the same request. Acknowledged details must never be lost.
+A clearance is one round of agreement only if the book write runs beside the index commit. Then either can succeed alone, refused plans leave records behind, and whatever deletes those can race a retry of the same request. Acknowledged details must never be lost. A new flight has since come to [wait for its record](name-before-commit.md).
 
 ## Options
 
@@ -27,7 +27,7 @@ Each guard was removed in turn, and the package's tests run.
 |---|---|
 | The basis in the key (made zero) | `TestALateSweepSparesARetry`, `TestASweepSparesAnAttemptThatCanStillLand` |
 | The sweep's look at the floor | `TestASweepSparesAnAttemptThatCanStillLand` |
-| Waiting for the book | `TestACrashBetweenIndexAndBook`, `TestAcknowledgedDetailsSurviveAnySchedule` |
+| Waiting for the book | `TestNoFlightIsClearedBeforeTheBookHasItsName`, `TestAcknowledgedDetailsSurviveAnySchedule` |
 | The archive mark in a commit | `TestAStaleNodeGivesNoStaleAnswer` |
 | The index barrier, or the book barrier | `TestAStaleNodeGivesNoStaleAnswer`, `TestListing`, `TestAcknowledgedDetailsSurviveAnySchedule` |
 | The sweep's look at the archive mark | At first nothing. Now `TestADeposedLeadersUpkeepDoesNoHarm` |

@@ -147,7 +147,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, unknownOutcome()
 	}
 	f, err = p.afterVerdict(ctx, t, flight, v)
-	if err == nil && v.Outcome == index.Created && a.saving != nil {
+	if err == nil && v.Outcome == index.Created {
 		f.sealedBeforeDraft = v.Entry.Seal == ownSeal && v.Entry.PlannedOn == a.commit.Basis
 	}
 	return f, v.Outcome == index.Created, err
@@ -163,9 +163,13 @@ func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (
 			return false, nil
 		}
 		record, err := p.recordOf(e)
-		if err != nil {
+		switch {
+		case err != nil:
 			return false, unavailable(theBook, err)
-		} else if record == nil {
+		case record == nil && p.secret.Covers(id, e.Fingerprint, nil): // It had none to lose.
+			return false, nil
+		case record == nil:
+			r.Details = []byte(lostDetails)
 			return false, nil
 		}
 		r.Details = record.Details
@@ -245,7 +249,7 @@ func (a *filing) retakeDetails(ctx context.Context) error {
 	return err
 }
 
-// save starts saving an attempt's draft, waits for that if it changes the details, and puts the commit on the same basis. behind says
+// save starts saving an attempt's draft, waits for that if it must come first, and puts the commit on the same basis. behind says
 // that the index found this node's archive out of date at the attempt before.
 func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
@@ -254,10 +258,10 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 		return err
 	}
 	commit.Basis, commit.ArchivedThrough = basis, watermark
-	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
+	txn := a.draft()
 	txn.Urgent = commit.Priority > 0
 	a.saving, err = p.book.Submit(txn)
-	if err == nil && a.changesDetails() {
+	if err == nil && a.needsDraftFirst() {
 		err, a.saving = a.saving.Wait(ctx), nil
 	}
 	if err != nil {

@@ -32,6 +32,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if err != nil {
 		return nil, err
 	}
+	p.nameOf(c, flight).tryToKeep(ctx, e)
 	standing, err := p.index.Reader(ctx).Standing(e)
 	if err != nil {
 		return nil, unknownOutcome()

@@ -1,16 +1,26 @@
 package provider
 
-// This file lets a change of plan keep its details through a crash, with no wait for the book.
+// This file keeps a flight's name and details through a crash. A commit is proposed only once the book has both.
 //
-// A change's draft is saved beside its commit. If the node dies, the index may hold a version that has no
-// draft. But a flight's fingerprint says which details go with it (secret.Covers). So if the change left the
-// details as they were, a read finds them in the record of an earlier version, and the sweep moves that record
-// to the present one (upkeep.go). Only a change to other details must be saved before it is proposed.
+// So a new flight waits for its draft, and so does a change to other details. A change that leaves the details as they
+// were saves its draft beside its commit. If the node dies, the index may hold a version that has no draft. But a
+// flight's fingerprint says which details go with it (secret.Covers). So a read finds them in the record of an
+// earlier version, and the sweep moves that record to the present one (upkeep.go).
+//
+// A restore can still lose a flight's records. Its next read or write by name then saves the name again.
+// Its details stay missing until its operator sends some.
 
 import (
+	"context"
+
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
+
+// lostDetails stands for details that a change keeps and the book has lost. It is not JSON and is never saved,
+// so no record goes with the change's fingerprint, and the new version's details are missing too.
+const lostDetails = "{lost"
 
 // recordOf returns the record with the details of one version of a flight, or nil.
 func (p *Provider) recordOf(e *index.Entry) (*records.Record, error) {
@@ -31,13 +41,48 @@ func (a *filing) setRequest(r *Request) {
 	}
 }
 
-// changesDetails reports whether a crash could leave the flight with neither its old details nor its new.
+// draft returns the transaction that saves what the book must have of an attempt.
+func (a *filing) draft() book.Txn {
+	if string(a.record.Details) == lostDetails {
+		return book.Txn{Puts: records.KeepName(a.commit.ID, a.record.Name)}
+	}
+	return records.Draft{ID: a.commit.ID, Fingerprint: a.commit.Fingerprint, Basis: a.commit.Basis}.Save(a.record)
+}
+
+// needsDraftFirst reports whether the flight would lack its name or details, if its commit landed and its draft did not.
 // It must follow the taking of the attempt's basis, since the fence then lets the attempt replace no later version.
-func (a *filing) changesDetails() bool {
+func (a *filing) needsDraftFirst() bool {
 	if !a.replaces {
-		return false
+		return true
 	}
 	covers := func(f index.Fingerprint) bool { return a.p.secret.Covers(a.commit.ID, f, a.record.Details) }
 	e := a.p.index.Get(a.commit.ID)
 	return e == nil || !covers(e.Fingerprint) || !covers(a.commit.Fingerprint)
+}
+
+// flightName is the name by which an operator has asked for a flight.
+type flightName struct {
+	records.Name
+	store records.Store
+}
+
+func (p *Provider) nameOf(c Caller, flight string) flightName {
+	return flightName{records.Name{Operator: c.Operator, Flight: flight}, p.records}
+}
+
+// keep saves the name of the flight that was found, if the book has lost it. Until then the flight is in no list, stream, webhook or limit.
+func (n flightName) keep(ctx context.Context, found *index.Entry) error {
+	if named, err := n.store.Names(found.ID); named || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
+	defer cancel()
+	return n.store.Book.Do(ctx, book.Txn{Puts: records.KeepName(found.ID, n.Name)})
+}
+
+// tryToKeep is keep for a request that must not fail for want of the book. found may be nil.
+func (n flightName) tryToKeep(ctx context.Context, found *index.Entry) {
+	if found != nil {
+		_ = n.keep(ctx, found) // The next request tries again.
+	}
 }

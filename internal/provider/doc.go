@@ -18,10 +18,10 @@
 //     sibling derives the same, so a repeat is recognised at any of them.
 //  2. It counts the plan against the operator's limits (package usage). That waits for the book
 //     only near a limit, or if the operator has filed nothing at this node of late.
-//  3. It makes an attempt. It sends the details to the book as a draft (package records).
-//     Without waiting for that, unless it changes them (details.go), it looks up in its own copy of the index the tokens of all
-//     that the plan overlaps, and proposes a commit with them to the pool's log (decide.go,
-//     package attempts). It takes no barrier of the index first.
+//  3. It makes an attempt. It saves the flight's name and details in the book as a draft (package records).
+//     Only a change that keeps the details does not wait for that (details.go). It then looks up in its own copy
+//     of the index the tokens of all that the plan overlaps, and proposes a commit with them to the pool's
+//     log (decide.go, package attempts). It takes no barrier of the index first.
 //  4. Every node applies the commit at the same place in the log, and the index gives each
 //     the same verdict. That verdict is the decision. If it says only "not this attempt",
 //     as when this node's copy lacked a token, step 3 is repeated. A plan that is too much
@@ -32,8 +32,8 @@
 //     clearance is certified, so that no one provider can undo it (assurance.go). If it is
 //     not, the book first records what the operator is being told (undone.go).
 //
-// So once its credential is checked, a certified clearance takes one round of the pool, with
-// one round of the book beside it. One that has only a majority takes a second round of the book.
+// So once its credential is checked, a certified clearance takes one round of the book and one of the pool.
+// One that has only a majority takes a second round of the book.
 //
 // # A read
 //

@@ -32,8 +32,7 @@ type Flight struct {
 	HandoffOverdue string
 	// Details is set by Flight and Flights.
 	Details []byte
-	// DetailsMissing says that this plan's request was never acknowledged and its
-	// details were not saved. Repeating that request saves them.
+	// DetailsMissing says that the book has lost the flight's details: see details.go.
 	DetailsMissing bool
 	// Unrecorded says that it closed between a backup and the loss of the book, and is shown as of that backup.
 	Unrecorded bool
@@ -107,7 +106,11 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 	if err != nil {
 		return nil, err
 	}
-	return p.closeByID(ctx, id, flight, token, state)
+	f, err := p.closeByID(ctx, id, flight, token, state)
+	if err == nil {
+		p.nameOf(c, flight).tryToKeep(ctx, f.Entry)
+	}
+	return f, err
 }
 
 func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token string, state index.State) (*Flight, error) {
@@ -164,6 +167,9 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	}
 	if !v.Outcome.OK() {
 		return nil, p.activationRefusal(ctx, v)
+	}
+	if p.nameOf(c, flight).keep(ctx, v.Entry) != nil { // No drone may take off whose flags nobody would be told.
+		return nil, unknownOutcome()
 	}
 	return p.afterVerdict(ctx, t, flight, v)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -31,7 +30,7 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 			return nil, err
 		}
 		if f.DetailsMissing && try == detailsTries {
-			p.rememberName(ctx, e.ID, records.Name{Operator: c.Operator, Flight: flight})
+			p.nameOf(c, flight).tryToKeep(ctx, e)
 		}
 		if !f.DetailsMissing || try == detailsTries {
 			return t.tellRead(ctx, p.withPass(f))
@@ -219,13 +218,6 @@ func (p *Provider) live(wanted func(*index.Entry) bool) (flights []*index.Entry)
 		}
 	}
 	return flights
-}
-
-// rememberName saves the name under which an operator has found a flight, if the book has lost it.
-func (p *Provider) rememberName(ctx context.Context, id index.ID, name records.Name) {
-	if record, err := p.records.Any(id); record == nil && err == nil {
-		_ = p.book.Do(ctx, book.Txn{Puts: records.KeepName(id, name)}) // The next read tries again.
-	}
 }
 
 // timelineFlights implements timeline.Flights.

@@ -55,7 +55,8 @@ func confirmCaller(ctx context.Context) error {
 }
 
 // Report takes a position of the caller's own flight, whoever has custody.
-func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (Tracking, error) {
+func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (tracked Tracking, _ error) {
+	defer func() { p.nameOf(c, flight).tryToKeep(ctx, tracked.Entry) }()
 	r := report{Position: at}
 	if t, answered, err := p.trackAtOnce(ctx, p.localFlight(c, flight), r); answered {
 		return t, err

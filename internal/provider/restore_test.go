@@ -214,7 +214,7 @@ func TestTheSweepKeepsTheNameOfAFlightWhoseDetailsAreLost(t *testing.T) {
 	})
 }
 
-func TestAFilingThatLeftNoRecordIsUnnamedAtItsOwnNodeToo(t *testing.T) {
+func TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		w.wait(time.Second)
@@ -224,10 +224,8 @@ func TestAFilingThatLeftNoRecordIsUnnamedAtItsOwnNodeToo(t *testing.T) {
 			}
 			return providertest.Deliver
 		})
-		w.refused(504, a, provider.Caller{Operator: "acme", Limits: access.DefaultLimits}, "f", w.request(inAlpha))
+		w.refused(503, a, provider.Caller{Operator: "acme", Limits: access.DefaultLimits}, "f", w.request(inAlpha))
 		w.wait(10 * time.Second)
-		unnamed, err := a.Unnamed(w.ctx())
-		require.NoError(w, err)
-		require.Len(w, unnamed, 1)
+		w.file(w.Node("bravo-1"), operator, "g", w.request(inAlpha))
 	})
 }

@@ -50,11 +50,11 @@ func TestNothingIsLeftAfterRetention(t *testing.T) {
 	})
 }
 
-func TestACrashBetweenIndexAndBook(t *testing.T) {
+func TestAFlightWithNoRecordKeepsItsSkyAndARepeatSavesItsDetails(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("alpha-2")
-		b.BookLog.Intercept(always[[]byte](providertest.Hold))
-		w.refused(504, b, operator, "f", w.request(0.01))
+		w.file(b, operator, "f", w.request(0.01))
+		w.loseDrafts(b)
 		b.Kill()
 		w.wait(time.Minute)
 		// The drone may be in the air, so the sky stays held.
@@ -68,6 +68,8 @@ func TestACrashBetweenIndexAndBook(t *testing.T) {
 func TestDetailsThatArriveAfterTheArchiveAreKept(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		filed := w.file(b, operator, "f", w.request(0.01))
+		w.loseDrafts(b) // So the change's draft is the only one, and is not waited for.
 		b.BookLog.Intercept(always[[]byte](providertest.Hold))
 		go func() {
 			time.Sleep(100 * time.Millisecond)
@@ -75,7 +77,7 @@ func TestDetailsThatArriveAfterTheArchiveAreKept(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			b.BookLog.Release()
 		}()
-		w.file(b, operator, "f", w.request(0.01))
+		w.file(b, operator, "f", w.moved(filed, 0.02))
 		w.wait(time.Minute)
 		f := w.read(a, "f")
 		require.Equal(w, index.Cancelled, f.Entry.State)

@@ -68,12 +68,14 @@ func TestTheStandingHoldOfANodeThatIsCutOffCountsAndRefusesNothing(t *testing.T)
 			filings.Go(func() { _, _, _ = b.File(w.asked(), mayHaveMany, fmt.Sprint(i), w.slot(i)) })
 		}
 		filings.Wait()
-		require.Equal(w, 255, flightsAt(a))
+		require.Equal(w, 252, flightsAt(a), "it cannot see their drafts saved")
 
 		b.Kill()
 		w.wait(41 * time.Second)
-		w.file(a, mayHaveMany, "252", w.slot(252))
-		w.refused(403, a, mayHaveMany, "253", w.slot(253))
+		for i := 252; i < 256; i++ {
+			w.file(a, mayHaveMany, fmt.Sprint(i), w.slot(i))
+		}
+		w.refused(403, a, mayHaveMany, "256", w.slot(256))
 	})
 }
 

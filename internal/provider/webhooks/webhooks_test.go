@@ -141,8 +141,8 @@ func TestAChangeIsNotLostWhenTheIndexIsRebuilt(t *testing.T) {
 func TestAReceiverHearsOfAnUndoneFilingThatWasNeverAnswered(t *testing.T) {
 	inPool(t, func(w *world) {
 		w.Weaken()
-		w.other.BookLog.SlowCommands(time.Second) // The request ends before it can record an answer.
-		ctx, cancel := context.WithTimeout(w.ctx(), 500*time.Millisecond)
+		w.other.BookLog.SlowCommands(time.Second) // The request saves its draft, and ends before it can record an answer.
+		ctx, cancel := context.WithTimeout(w.ctx(), 1500*time.Millisecond)
 		defer cancel()
 		_, _, err := w.other.File(ctx, acme, "f", w.request(0, 0))
 		require.Error(w, err)

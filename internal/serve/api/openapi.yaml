@@ -1558,7 +1558,7 @@ components:
         outranks: {type: array, items: {type: string, format: uuid}}
         flags: {$ref: "#/components/schemas/Flags"}
         details: {type: object, additionalProperties: true}
-        details_missing: {type: boolean, description: This plan's request was never acknowledged. Repeating it saves the details.}
+        details_missing: {type: boolean, description: The provider has lost the flight's details. Send them again in a change.}
         unrecorded: {type: boolean, description: "It closed between a backup and the loss of the provider's book. Its plan and details are as of that backup, and unless its timeline shows how it closed, its state is a guess."}
         pass: {type: string, description: A bearer token that names only the reservation.}
         end_secret: {type: string, description: Ends the flight at any provider. Reveal it only for that.}

@@ -82,7 +82,7 @@ export interface components {
             details?: {
                 [key: string]: unknown;
             };
-            /** @description This plan's request was never acknowledged. Repeating it saves the details. */
+            /** @description The provider has lost the flight's details. Send them again in a change. */
             details_missing?: boolean;
             /** @description It closed between a backup and the loss of the provider's book. Its plan and details are as of that backup, and unless its timeline shows how it closed, its state is a guess. */
             unrecorded?: boolean;

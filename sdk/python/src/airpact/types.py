@@ -138,7 +138,7 @@ class Flight(BaseModel):
     arrivals: list[Arrival] | None = None
     details: dict[str, Any] | None = None
     details_missing: bool | None = None
-    """This plan's request was never acknowledged. Repeating it saves the details."""
+    """The provider has lost the flight's details. Send them again in a change."""
 
     end_secret: str | None = None
     """Ends the flight at any provider. Reveal it only for that."""
