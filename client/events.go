@@ -50,6 +50,8 @@ type FlightNews struct {
 	Token     string `json:"token"`
 	Custodian string `json:"custodian"`
 	Flags     []Flag `json:"flags"`
+	// MoreFlags counts those that a webhook's message has left out. A read of the flight lists them all.
+	MoreFlags int `json:"more_flags,omitempty"`
 	// HandoffOverdue names the provider that should have taken custody and has not.
 	HandoffOverdue string `json:"handoff_overdue,omitempty"`
 }

@@ -61,7 +61,7 @@
 //	On the ground   flight.go, raw.go, advice.go
 //	In the air      position.go, reports.go, conformance.go, hazard.go, giveback.go
 //	Custody         handoff.go, custody.go, pass.go, seals.go
-//	Flags           tracker.go, tracker_turns.go, tracker_slow.go, review.go
+//	Flags           tracker.go, tracker_turns.go, tracker_stale.go, tracker_slow.go, review.go
 //	Authorities     writer.go, through which package restrictions writes
 //	The provider    oversight.go, subjects_cancel.go, governance.go, clock.go, restore.go
 //

@@ -95,7 +95,7 @@ func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
 	waiting := w.due != e.Custodian
 	overdue := waiting && p.index.Present() >= w.dueSince+overdueAfter+4*t.roundTrip()
 	if overdue != w.overdue && p.owns(e) {
-		t.stale[e.ID] = struct{}{}
+		t.markStale(e.ID)
 	}
 	w.overdue = overdue
 	switch {

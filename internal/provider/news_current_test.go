@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/news"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestNewsIsNotCurrentUntilANodeThatBecameReadyHasFoundItsFlags(t *testing.T) {
@@ -77,5 +78,27 @@ func TestANewStreamWaitsForNobodyElsesFlags(t *testing.T) {
 		w.file(a, emergency, "urgent", &provider.Request{Plan: w.request(0.08).Plan, Priority: 100})
 		require.Len(w, w.openByHand(b, operator, b.TrackByHand(w.T)), 1)
 		require.Less(w, len(w.watch(b, show).Take()), drones)
+	})
+}
+
+func TestAWaitForSomeFlightsIsNoWaitForTheRestOfTheirSwarm(t *testing.T) {
+	const drones = 300
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.stopTrackers("alpha-1", "bravo-1", "charlie-1")
+		w.swarm(a, operator, drones)
+		wanted := []index.ID{w.read(a, "7").Entry.ID, w.read(a, "77").Entry.ID, w.read(a, "177").Entry.ID}
+		turn, done := a.TrackByHand(w.T), make(chan error, 1)
+		go func() { done <- a.News.AwaitFlights(w.ctx(), wanted) }()
+		for w.wait(100 * time.Millisecond); len(done) == 0; synctest.Wait() {
+			turn()
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(w, <-done)
+		for _, id := range wanted {
+			latest, _ := a.News.Latest(id)
+			require.Len(w, latest.Flags, drones-1)
+		}
+		require.Less(w, len(a.News.IDs()), drones/4)
 	})
 }

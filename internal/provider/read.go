@@ -7,6 +7,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -229,6 +230,13 @@ func (f timelineFlights) Named(ctx context.Context, c Caller, flight string) (*i
 
 func (f timelineFlights) Find(ctx context.Context, id index.ID) (*index.Entry, error) {
 	return f.p.find(ctx, id)
+}
+
+func (f timelineFlights) NoteFlags(ctx context.Context, id index.ID) error {
+	if err := f.p.FreshBook(ctx); err != nil { // The tracker needs the flight's name.
+		return err
+	}
+	return f.p.News.CatchUp(ctx, news.Wanted{Flights: []index.ID{id}})
 }
 
 func (f timelineFlights) IsCertified(cursor uint64) bool { return f.p.log.IsCertified(cursor) }

@@ -4,6 +4,7 @@ package provider
 // when a duty falls due. The index only puts changes in an inbox, so none of this delays the log.
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -110,7 +111,10 @@ type tracker struct {
 	// worked is about how long all searches have taken.
 	worked time.Duration
 	// stale holds own flights whose news may have changed.
-	stale map[index.ID]struct{}
+	stale staleLines
+	// unbooked holds those whose news waits for the book. They were last looked at again at retried.
+	unbooked map[index.ID]struct{}
+	retried  time.Time
 	// closed holds the last versions of those of them that have closed.
 	closed map[index.ID]*index.Entry
 	// charter is the version that the watches' legs follow.
@@ -125,8 +129,9 @@ type tracker struct {
 func newTracker(p *Provider) *tracker {
 	return &tracker{
 		p: p, inbox: inbox{provider: p.id, wake: make(chan struct{}, 1), lost: true},
-		watches: map[index.ID]*watch{}, stale: map[index.ID]struct{}{}, closed: map[index.ID]*index.Entry{},
-		above: map[string][]*index.Entry{}, slow: slowSearches{flags: map[index.ID]*slowFlags{}, queues: map[string]*sync.Mutex{}},
+		watches: map[index.ID]*watch{}, unbooked: map[index.ID]struct{}{}, closed: map[index.ID]*index.Entry{},
+		stale: staleLines{byOperator: map[string]*operatorLines{}, places: map[index.ID]linePlace{}},
+		above: map[string][]*index.Entry{}, slow: slowSearches{flags: map[index.ID]*slowFlags{}, queues: map[string]*slowQueue{}},
 		lapses: lapses{at: map[index.ID]int64{}},
 	}
 }
@@ -173,9 +178,12 @@ func (t *tracker) turn() {
 	}
 	undone, _ := t.inbox.undone.take()
 	for _, id := range undone {
-		t.stale[id] = struct{}{}
+		t.markStale(id)
 	}
-	t.lapses.due(t.p.index.Now(), t.stale)
+	if len(waits) > 0 || time.Since(t.retried) >= longestNap/2 { // Flights that wait for the book must not keep it busy.
+		t.retryUnbooked()
+	}
+	t.lapses.due(t.p.index.Now(), t.markStale)
 	for len(t.timers) > 0 && t.timers[0].at <= t.p.now() {
 		t.attend(t.timers[0].id)
 	}
@@ -187,19 +195,27 @@ func (t *tracker) turn() {
 	t.waits.release()
 }
 
+func (t *tracker) retryUnbooked() {
+	for id := range t.unbooked {
+		t.markStale(id)
+	}
+	clear(t.unbooked)
+	t.retried = time.Now()
+}
+
 // startOver looks at the whole index, after changes have been missed or the regions may have moved.
 func (t *tracker) startOver() {
 	clear(t.closed) // They may be from a lineage that was undone.
 	clear(t.above)
 	for id := range t.p.reviewer.flagged.Range {
-		t.stale[id.(index.ID)] = struct{}{}
+		t.markStale(id.(index.ID))
 	}
 	for id, w := range t.watches {
 		w.plan = nil
 		t.attend(id)
 	}
 	for _, id := range t.p.News.IDs() {
-		t.stale[id] = struct{}{}
+		t.markStale(id)
 	}
 	entries, _ := t.p.index.All()
 	for e := range entries {
@@ -223,7 +239,7 @@ func (t *tracker) notice(c index.Change) {
 	}
 	// A flight on the ground that has no flags can gain one only from another entry.
 	if _, told := t.p.News.Latest(e.ID); t.p.owns(e) && (told || flying(e)) {
-		t.stale[e.ID] = struct{}{}
+		t.markStale(e.ID)
 		if c.New == nil {
 			t.closed[e.ID] = e
 		}
@@ -233,52 +249,49 @@ func (t *tracker) notice(c index.Change) {
 // tell publishes the news of stale flights, and reports whether it came to all. It waits while the
 // index is being rebuilt, since that passes through old states.
 func (t *tracker) tell() bool {
-	if len(t.stale)+len(t.slow.flags) == 0 {
+	if len(t.stale.places)+len(t.slow.flags) == 0 {
 		return true
 	} else if t.p.log.Available() != nil {
 		return false
 	}
-	for id, search := range t.slow.flags {
-		if search.done.Load() {
-			delete(t.slow.flags, id)
-			if !t.tellOf(id, search) {
-				t.stale[id] = struct{}{}
-			}
-		}
-	}
+	t.tellSlowlyFound()
 	return t.tellStale()
 }
 
-// tellOf publishes one flight's news, if that has changed. It returns false if the book does not
-// yet say whose flight it is, or how it closed.
-func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
+// tellOf publishes one flight's news, if that has changed. It returns false if the flight's flags were not found.
+func (t *tracker) tellOf(id index.ID, find flagFinder) bool {
+	var latest news.News
+	delete(t.lapses.at, id)
+	if e := t.p.index.Get(id); e != nil && t.p.owns(e) {
+		flags, known := find(e)
+		if !known {
+			return false
+		}
+		latest = news.News{Entry: e, Flags: flags}
+	}
+	if !t.publish(id, latest) {
+		t.unbooked[id] = struct{}{}
+	}
+	delete(t.closed, id)
+	t.waits.lookedAt(id, t.slow.flags[id])
+	return true
+}
+
+// publish completes a flight's news, whose Entry is nil if the index lacks the flight. It returns false
+// if the book does not yet say whose flight it is, or how it closed.
+func (t *tracker) publish(id index.ID, latest news.News) bool {
 	p := t.p
 	s, told := p.News.Latest(id)
 	undone := p.undoneNews(id)
-	latest := news.News{Flight: s.Flight, Entry: p.index.Get(id)}
-	defer func() {
-		if t.slow.flags[id] == nil {
-			t.waits.lookedAt(id, finished)
-		}
-	}()
-	delete(t.lapses.at, id)
-	switch {
-	case latest.Entry != nil && p.owns(latest.Entry):
-		var known bool
-		latest.Flags, known = t.flagsOf(latest.Entry, finished)
-		if !known {
-			return true // It is looked at again once they are found.
-		}
-	case told || undone != nil:
-		latest.Entry = t.closed[id]
-		if latest.Entry == nil {
-			latest.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
-		}
-		if latest.Entry == nil {
-			return t.dropIfLost(id)
-		}
-	default:
+	if latest.Entry == nil && !told && undone == nil {
 		return true
+	}
+	latest.Flight, latest.Entry = s.Flight, cmp.Or(latest.Entry, t.closed[id])
+	if latest.Entry == nil {
+		latest.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
+	}
+	if latest.Entry == nil {
+		return t.dropIfLost(id)
 	}
 	latest.Undone = isUndone(undone, latest.Entry)
 	if w := t.watches[id]; w != nil && w.overdue && w.due != latest.Entry.Custodian && latest.Entry.State.Flying() {

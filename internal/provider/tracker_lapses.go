@@ -34,8 +34,8 @@ func (l *lapses) expect(e *index.Entry, flags []*index.Entry, searched int64) {
 	}
 }
 
-// due adds to stale the flights whose time has come.
-func (l *lapses) due(now int64, stale map[index.ID]struct{}) {
+// due calls stale with the flights whose time has come.
+func (l *lapses) due(now int64, stale func(index.ID)) {
 	if now < l.first {
 		return
 	}
@@ -43,7 +43,7 @@ func (l *lapses) due(now int64, stale map[index.ID]struct{}) {
 	for id, at := range l.at {
 		if at <= now {
 			delete(l.at, id)
-			stale[id] = struct{}{}
+			stale(id)
 		} else {
 			l.first = min(l.first, at)
 		}

@@ -16,12 +16,25 @@ import (
 // quickSearch is how long the tracker's own goroutine spends on one search. Only tests change it.
 var quickSearch = 5 * time.Millisecond
 
+const (
+	// A glance at a flight may cost glanceWork, and volumeWork more for each of its volumes.
+	glanceWork, volumeWork = 100 * time.Microsecond, time.Microsecond / 2
+	// maxSlow is the most slow searches that one share has under way.
+	maxSlow = 4
+)
+
+// slowQueue lets only one search of a share wait for the turn.
+type slowQueue struct {
+	sync.Mutex
+	underWay atomic.Int32
+}
+
 // slowSearches runs one search at a time, until its context ends.
 type slowSearches struct {
 	ctx  context.Context //nolint:containedctx // It is the tracker's lifetime.
 	turn sync.Mutex
-	// queues let only one search of each share wait for the turn. Only the tracker's goroutine uses the map.
-	queues map[string]*sync.Mutex
+	// queues has one for each share. Only the tracker's goroutine uses the map.
+	queues map[string]*slowQueue
 	// flags holds the searches for own flights' flags. Only the tracker's goroutine uses the map.
 	flags map[index.ID]*slowFlags
 	// marking counts the searches for flights under an entry that have begun, and marked those that have ended.
@@ -35,6 +48,12 @@ type slowFlags struct {
 	began int64
 	found []*index.Entry
 	done  atomic.Bool
+	// outdated says that the flight has gone stale since it began. Only the tracker's goroutine uses it.
+	outdated bool
+}
+
+func (s *slowSearches) hasRoom(share string) bool {
+	return s.queues[share] == nil || s.queues[share].underWay.Load() < maxSlow
 }
 
 // quickly reports whether a search finished in time.
@@ -50,24 +69,26 @@ func (t *tracker) quickly(search func(*index.Reader) error) bool {
 	return finished
 }
 
-func (t *tracker) slowly(about *index.Entry, search func(*index.Reader)) {
-	share := t.workFor(about)
+func (t *tracker) slowly(share string, search func(*index.Reader)) {
 	if t.slow.queues[share] == nil {
-		t.slow.queues[share] = new(sync.Mutex)
+		t.slow.queues[share] = new(slowQueue)
 	}
 	queue := t.slow.queues[share]
+	queue.underWay.Add(1)
 	go func() {
 		queue.Lock()
 		defer queue.Unlock()
 		t.slow.turn.Lock()
 		defer t.slow.turn.Unlock()
 		search(t.p.index.Reader(t.slow.ctx))
+		queue.underWay.Add(-1)
 		signal(t.inbox.wake)
 	}()
 }
 
 // underneath marks as stale this provider's flights that e overlaps, since it may flag them.
-func (t *tracker) underneath(e *index.Entry) {
+// It returns false if that needs a slow search, and the share has no room for one.
+func (t *tracker) underneath(e *index.Entry, share string) bool {
 	mark := func(r *index.Reader, stale func(index.ID)) error {
 		others, err := r.Overlapping(e)
 		for _, other := range others {
@@ -77,22 +98,35 @@ func (t *tracker) underneath(e *index.Entry) {
 		}
 		return err
 	}
-	if !t.quickly(func(r *index.Reader) error { return mark(r, func(id index.ID) { t.stale[id] = struct{}{} }) }) {
-		t.slow.marking++
-		t.slowly(e, func(r *index.Reader) {
-			_ = mark(r, t.inbox.lookAt) // It fails only as the node stops.
-			t.slow.marked.Add(1)
-		})
+	if t.quickly(func(r *index.Reader) error { return mark(r, t.markStale) }) {
+		return true
 	}
+	if !t.slow.hasRoom(share) {
+		return false
+	}
+	t.slow.marking++
+	t.slowly(share, func(r *index.Reader) {
+		_ = mark(r, t.inbox.lookAt) // It fails only as the node stops.
+		t.slow.marked.Add(1)
+	})
+	return true
 }
 
-// flagsOf returns a flight's flags, or false if it has had to begin a slow search for them.
-// finished is the last such search, or nil.
-func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.Entry, known bool) {
-	if finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority && !e.State.Closed() {
-		t.lapses.expect(e, finished.found, finished.began)
-		return finished.found, true
-	}
+// flagFinder returns a flight's flags, or false if it has not found them.
+type flagFinder func(e *index.Entry) (flags []*index.Entry, known bool)
+
+// glanceAtFlags is the flagFinder that gives up early.
+func (t *tracker) glanceAtFlags(e *index.Entry) ([]*index.Entry, bool) {
+	began := t.p.index.Now()
+	r := t.p.index.Glance(min(glanceWork+time.Duration(e.Plan.Len())*volumeWork, quickSearch))
+	standing, err := r.Standing(e)
+	t.worked += max(r.Cost(), leastWork)
+	t.lapses.expect(e, standing.Flags, began)
+	return standing.Flags, err == nil
+}
+
+// searchForFlags returns a flight's flags, or false if it has had to begin a slow search for them.
+func (t *tracker) searchForFlags(e *index.Entry, share string) (flags []*index.Entry, known bool) {
 	began := t.p.index.Now()
 	known = t.quickly(func(r *index.Reader) error {
 		standing, err := r.Standing(e)
@@ -104,11 +138,34 @@ func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.E
 	} else {
 		search := &slowFlags{of: e, began: began}
 		t.slow.flags[e.ID] = search
-		t.slowly(e, func(r *index.Reader) {
+		t.slowly(share, func(r *index.Reader) {
 			standing, err := r.Standing(e)
 			search.found = standing.Flags
 			search.done.Store(err == nil)
 		})
 	}
 	return flags, known
+}
+
+// tellSlowlyFound publishes what the slow searches for flags that have ended have found.
+func (t *tracker) tellSlowlyFound() {
+	for id, search := range t.slow.flags {
+		if !search.done.Load() {
+			continue
+		}
+		told := t.tellOf(id, func(e *index.Entry) ([]*index.Entry, bool) {
+			if search.of.Plan != e.Plan || search.of.Priority != e.Priority || e.State.Closed() {
+				return nil, false
+			}
+			t.lapses.expect(e, search.found, search.began)
+			return search.found, true
+		})
+		delete(t.slow.flags, id)
+		if !told || search.outdated {
+			t.markStale(id)
+		}
+		if t.waits.name(id) {
+			t.stale.hurry(id)
+		}
+	}
 }

@@ -2,12 +2,16 @@ package provider_test
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -78,4 +82,65 @@ func TestATimelineNotesOnlyAFewHazardsAtATime(t *testing.T) {
 		}
 		require.Equal(w, 8, flagged)
 	})
+}
+
+// turnsUntilFlagged takes turns until a watcher is told that the flight "parcel" has a flag.
+func (w world) turnsUntilFlagged(watcher *news.Watcher, turn func()) (turns int) {
+	for !slices.ContainsFunc(watcher.Take(), func(n news.News) bool { return n.Flight == "parcel" && len(n.Flags) > 0 }) {
+		turn()
+		turns++
+		require.Less(w, turns, 10_000)
+	}
+	return turns
+}
+
+func TestAStrayIsToldInAFewTurnsWhoeverElseHasASwarm(t *testing.T) {
+	const drones = 600
+	inPool(t, options{}, func(w world) {
+		home, rival, show := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "show"}
+		w.stopTrackers("alpha-1", "bravo-1", "charlie-1")
+		w.file(rival, operator, "parcel", w.request(0.08))
+		w.file(home, show, "parcel", w.request(0.09))
+		homeTurn, rivalTurn := home.TrackByHand(w.T), rival.TrackByHand(w.T)
+		homeTurn()
+		rivalTurn()
+		w.swarm(home, show, drones)
+		for _, lng := range []float64{0.08, 0.09} {
+			stray := fmt.Sprint("stray-", lng)
+			w.file(home, operator, stray, w.request(lng+0.003))
+			require.NoError(w, errorOf(home.Activate(w.ctx(), operator, stray, "")))
+			require.NoError(w, errorOf(home.Declare(w.ctx(), operator, stray, index.Nonconforming, w.plan(0, 10*time.Minute, lng))))
+		}
+
+		assert.LessOrEqual(w, w.turnsUntilFlagged(w.watch(rival, operator), rivalTurn), 2, "a rival")
+		assert.LessOrEqual(w, w.turnsUntilFlagged(w.watch(home, show), homeTurn), drones/30, "the swarm's own operator")
+	})
+}
+
+func TestATimelineWaitsForTheFlagsThatWereAcknowledged(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		t.Run(fmt.Sprint("slow searches: ", slow), func(t *testing.T) {
+			if slow {
+				provider.MissEveryDeadline(t)
+			}
+			inPool(t, options{}, func(w world) {
+				a := w.Node("alpha-1")
+				w.stopTrackers("alpha-1")
+				w.file(a, operator, "f", w.request(0.01))
+				turn := a.TrackByHand(w.T)
+				turn()
+				w.outrank(w.Node("bravo-1"), 0.01)
+				var tracking sync.WaitGroup
+				defer tracking.Wait()
+				tracking.Go(func() {
+					for range 5 {
+						time.Sleep(100 * time.Millisecond)
+						turn()
+					}
+				})
+				_, events := w.timeline(a)
+				require.Equal(w, []string{"filed", "flagged"}, events)
+			})
+		})
+	}
 }

@@ -38,6 +38,8 @@ type News struct {
 	Undone         bool
 	Flags          []*index.Entry
 	HandoffOverdue string
+	// Overtook says that a Watcher has dropped earlier news of the flight, unread, for this.
+	Overtook bool
 }
 
 // Notable reports whether a flight is news, even to a Watcher that has only just begun.
@@ -61,8 +63,14 @@ type Source interface {
 	FreshLogs(ctx context.Context) error
 	// HasLooked reports whether the tracker has looked through the index since that was last replaced.
 	HasLooked() bool
-	// CatchUp returns a channel that is closed once an operator's news shows every change so far.
-	CatchUp(operator string, gaveUp <-chan struct{}) <-chan struct{}
+	// CatchUp returns a channel that is closed once the wanted news shows every change so far.
+	CatchUp(wanted Wanted, gaveUp <-chan struct{}) <-chan struct{}
+}
+
+// Wanted is the news of all of an Operator's flights, or else of some Flights.
+type Wanted struct {
+	Operator string
+	Flights  []index.ID
 }
 
 // Room holds the latest news of each notable flight, and who wants it. It is safe for concurrent use.
@@ -152,15 +160,29 @@ func (r *Room) IsCurrent() bool { return r.source.Ready() == nil && r.source.Has
 // Await returns once the news of the caller's flights shows all that was acknowledged
 // before, or with the reason that it will not soon.
 func (r *Room) Await(ctx context.Context, c access.Caller) error {
+	return r.await(ctx, Wanted{Operator: c.Operator})
+}
+
+// AwaitFlights is Await for some flights alone.
+func (r *Room) AwaitFlights(ctx context.Context, ids []index.ID) error {
+	return r.await(ctx, Wanted{Flights: ids})
+}
+
+func (r *Room) await(ctx context.Context, wanted Wanted) error {
 	if err := r.source.Ready(); err != nil {
 		return err
 	}
 	if err := r.source.FreshLogs(ctx); err != nil {
 		return err
 	}
+	return r.CatchUp(ctx, wanted)
+}
+
+// CatchUp returns once the wanted news shows all that the local index and book do. It takes no barrier.
+func (r *Room) CatchUp(ctx context.Context, wanted Wanted) error {
 	admission.Of(ctx).StepAside()
 	select {
-	case <-r.source.CatchUp(c.Operator, ctx.Done()):
+	case <-r.source.CatchUp(wanted, ctx.Done()):
 		return nil
 	case <-ctx.Done():
 		return fail.Explain(attempts.ErrTooLate)
@@ -190,7 +212,7 @@ func (r *Room) Watch(c access.Caller) *Watcher {
 func (w *Watcher) add(n News) {
 	defer signal(w.ready)
 	w.mostStanding = max(w.mostStanding, len(w.room.standing))
-	if _, held := w.unread[n.Flight]; !held {
+	if _, n.Overtook = w.unread[n.Flight]; !n.Overtook {
 		if w.lost || len(w.unread) >= maxUnread+w.mostStanding {
 			w.lost, w.unread, w.order = true, nil, nil
 			return

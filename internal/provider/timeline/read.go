@@ -51,6 +51,9 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 	if page != "" && (badNumber != nil || badDigits != nil) {
 		return nil, fail.Invalid("page", "is not the next of an earlier page")
 	}
+	if err := k.flights.NoteFlags(ctx, e.ID); err != nil {
+		return nil, err
+	}
 	steps, more, err := k.stepsAfter(ctx, e.ID, string(after))
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ type Flights interface {
 	Named(ctx context.Context, c access.Caller, flight string) (*index.Entry, error)
 	// Find returns any of the provider's flights, live or closed, or nil.
 	Find(ctx context.Context, id index.ID) (*index.Entry, error)
+	// NoteFlags returns once the Steps have been told of the flags that the local index gives a flight.
+	NoteFlags(ctx context.Context, id index.ID) error
 	// IsCertified takes a cursor of the index, which means another change once Resets has risen.
 	IsCertified(cursor uint64) bool
 	Resets() uint64

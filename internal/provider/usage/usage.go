@@ -258,6 +258,13 @@ func (m *Meter) OperatorOf(id index.ID) string {
 	return m.tally.flights[id].operator
 }
 
+// Live returns how many flights and intents have been counted.
+func (m *Meter) Live() int {
+	m.tally.mu.Lock()
+	defer m.tally.mu.Unlock()
+	return len(m.tally.flights)
+}
+
 // Each visits every live flight and intent, with its operator or "". visit must not use the Meter.
 func (m *Meter) Each(visit func(id index.ID, operator string)) {
 	m.withTally(func(u *tally) {

@@ -37,6 +37,8 @@ const hangs = -1
 type receiver struct {
 	status   atomic.Int64
 	verifier atomic.Pointer[standard.Webhook]
+	// busy, if set, is run once before the next message is answered.
+	busy atomic.Pointer[func()]
 
 	mu       sync.Mutex
 	tries    []string // their ids
@@ -86,6 +88,10 @@ func (w *world) RoundTrip(request *http.Request) (*http.Response, error) {
 	var message client.WebhookMessage
 	assert.NoError(w, r.verifier.Load().Verify(body, request.Header))
 	assert.NoError(w, json.Unmarshal(body, &message))
+	assert.Less(w, len(body), 100_000, "some web frameworks take no more")
+	if busy := r.busy.Swap(nil); busy != nil {
+		(*busy)()
+	}
 	status := int(r.status.Load())
 	r.note(request.Header.Get("webhook-id"), message.Data, status == http.StatusOK)
 	if status == hangs {

@@ -3,6 +3,7 @@ package webhooks
 // This file holds the flights that one receiver has yet to be told of. Each is there once, however often it changes.
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"sync"
@@ -14,9 +15,19 @@ import (
 const (
 	// maxBacklog is the most flights that a queue holds for having changed. Past that, its sender starts over.
 	maxBacklog = 10_000
-	// batchFlights is the most that are taken at once from each of a queue's two lines.
-	batchFlights = 50
 )
+
+// line is one of a queue's three.
+type line int
+
+const (
+	urgentLine   line = iota // The flights that are in the news, so that a flag never waits behind a fleet's filings.
+	ordinaryLine             // The rest.
+	crowdedLine              // Those with many flags, so that a flag never waits behind a swarm's.
+)
+
+// batchFlights is the most flights that are taken at once from each line.
+var batchFlights = [...]int{urgentLine: 50, ordinaryLine: 50, crowdedLine: 5}
 
 var errLost = errors.New("changes have been missed")
 
@@ -35,6 +46,11 @@ type waiting struct {
 	id     index.ID
 	flight string
 	why    cause
+	// version and told are what it waits for, if it is inTheIndex and if it is inTheNews.
+	version version
+	told    summary
+	// crowded says that its latest news has many flags.
+	crowded bool
 }
 
 // queue is safe for concurrent use.
@@ -46,10 +62,9 @@ type queue struct {
 	// started is the router's own.
 	started bool
 
-	mu sync.Mutex
-	// urgent has the flights that are in the news, so that a flag never waits behind a fleet's filings.
-	urgent, ordinary list.List // of waiting
-	places           map[index.ID]*list.Element
+	mu     sync.Mutex
+	lines  [len(batchFlights)]list.List // of waiting
+	places map[index.ID]*list.Element
 	// changes counts those that are not catchingUp.
 	changes int
 	// through is a time of the pool before which every change has been added, or 0 before the first turn.
@@ -64,10 +79,13 @@ func newQueue(operator string, watcher *news.Watcher) *queue {
 }
 
 func (q *queue) lineOf(w waiting) *list.List {
-	if w.why&inTheNews != 0 {
-		return &q.urgent
+	switch {
+	case w.crowded:
+		return &q.lines[crowdedLine]
+	case w.why&inTheNews != 0:
+		return &q.lines[urgentLine]
 	}
-	return &q.ordinary
+	return &q.lines[ordinaryLine]
 }
 
 func (q *queue) count(w waiting, by int) {
@@ -76,18 +94,28 @@ func (q *queue) count(w waiting, by int) {
 	}
 }
 
-func (q *queue) add(id index.ID, flight string, why cause) {
+// after returns a flight that waits for its own causes, and for those that it was waiting for already.
+func (w waiting) after(was waiting) waiting {
+	if w.why&was.why != 0 {
+		w.why |= overtaken
+	}
+	if w.why&inTheNews == 0 { // Only news says that a flight has lost its flags.
+		w.crowded = w.crowded || was.crowded
+	}
+	w.why, w.version, w.told = w.why|was.why, cmp.Or(w.version, was.version), cmp.Or(w.told, was.told)
+	return w
+}
+
+func (q *queue) add(w waiting) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.lost {
 		return
 	}
-	w, place := waiting{id, flight, why}, q.places[id]
+	place := q.places[w.id]
 	if place != nil {
 		was := place.Value.(waiting)
-		if w.why |= was.why; was.why&why != 0 {
-			w.why |= overtaken
-		}
+		w = w.after(was)
 		q.count(was, -1)
 		if q.lineOf(was) != q.lineOf(w) {
 			q.lineOf(was).Remove(place)
@@ -97,7 +125,7 @@ func (q *queue) add(id index.ID, flight string, why cause) {
 	if place == nil {
 		place = q.lineOf(w).PushBack(nil)
 	}
-	place.Value, q.places[id] = w, place
+	place.Value, q.places[w.id] = w, place
 	if q.count(w, 1); q.changes > maxBacklog {
 		q.drop()
 	}
@@ -112,8 +140,7 @@ func (q *queue) lose() {
 // drop needs mu.
 func (q *queue) drop() {
 	q.lost, q.dropped, q.places = true, q.dropped+len(q.places), nil
-	q.urgent.Init()
-	q.ordinary.Init()
+	clear(q.lines[:])
 }
 
 func (q *queue) filledThrough(through int64) {
@@ -132,8 +159,9 @@ func (q *queue) take() (batch []waiting, through int64, _ error) {
 	if q.lost {
 		return nil, 0, errLost
 	}
-	for _, line := range []*list.List{&q.urgent, &q.ordinary} {
-		for range min(line.Len(), batchFlights) {
+	for i, most := range batchFlights {
+		line := &q.lines[i]
+		for range min(line.Len(), most) {
 			w := line.Remove(line.Front()).(waiting)
 			delete(q.places, w.id)
 			q.count(w, -1)

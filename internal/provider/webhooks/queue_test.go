@@ -14,13 +14,13 @@ func TestAQueueHoldsEachFlightOnceAndGivesUpPastItsLimit(t *testing.T) {
 	q := newQueue("acme", nil)
 	for i := range 3 * maxBacklog {
 		n := i % maxBacklog
-		q.add(index.ID{0, byte(n), byte(n >> 8)}, "f", inTheIndex)
-		q.add(index.ID{1, byte(i), byte(i >> 8)}, "f", catchingUp)
+		q.add(waiting{id: index.ID{0, byte(n), byte(n >> 8)}, why: inTheIndex})
+		q.add(waiting{id: index.ID{1, byte(i), byte(i >> 8)}, why: catchingUp})
 	}
 	require.Len(t, q.places, 4*maxBacklog, "a fleet's live flights all fit")
-	q.add(index.ID{2}, "f", inTheNews)
-	q.add(index.ID{3}, "f", inTheNews)
-	require.Zero(t, len(q.places)+q.urgent.Len()+q.ordinary.Len())
+	q.add(waiting{id: index.ID{2}, why: inTheNews})
+	q.add(waiting{id: index.ID{3}, why: inTheNews})
+	require.Zero(t, len(q.places)+q.lines[urgentLine].Len()+q.lines[ordinaryLine].Len())
 	_, _, err := q.take()
 	require.ErrorIs(t, err, errLost)
 }

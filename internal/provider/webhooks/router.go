@@ -1,6 +1,6 @@
 package webhooks
 
-// This file finds which flights have changed, and whose they are. The index only leaves an id here, so none of this delays the log.
+// This file finds which flights have changed, and whose they are. The index only leaves a note here, so none of this delays the log.
 
 import (
 	"maps"
@@ -27,7 +27,7 @@ type router struct {
 	*Service
 
 	mu      sync.Mutex
-	changed []index.ID
+	changed []waiting
 	lost    bool
 	queues  map[*queue]struct{}
 
@@ -46,7 +46,7 @@ func (r *router) Changed(c index.Change) {
 	if e == nil {
 		e = c.Closed
 	}
-	if !records.IsFlightOf(r.config.Proposer.Provider, e) || old != nil && (news.News{Entry: old}).Equal(news.News{Entry: e}) {
+	if !records.IsFlightOf(r.config.Proposer.Provider, e) || old != nil && versionOf(old) == versionOf(e) {
 		return
 	}
 	r.mu.Lock()
@@ -54,7 +54,7 @@ func (r *router) Changed(c index.Change) {
 	if len(r.changed) == maxChanged {
 		r.changed, r.lost = nil, true
 	}
-	r.changed = append(r.changed, e.ID)
+	r.changed = append(r.changed, waiting{id: e.ID, why: inTheIndex, version: versionOf(e)})
 }
 
 // Reset implements index.Observer.
@@ -96,7 +96,7 @@ func (r *router) turn() {
 			q.started, why = true, inTheNews|catchingUp
 			starting[q.operator] = append(starting[q.operator], q)
 		}
-		if err := q.news.Read(func(n news.News) bool { q.add(n.Entry.ID, n.Flight, why); return true }); err != nil || lost {
+		if err := q.news.Read(func(n news.News) bool { q.add(waitingFor(n, why)); return true }); err != nil || lost {
 			q.lose()
 		}
 	}
@@ -105,13 +105,20 @@ func (r *router) turn() {
 	}
 	if len(all) > 0 {
 		r.routeUnnamed(all)
-		for _, id := range changed {
-			r.route(all, id, inTheIndex)
+		for _, w := range changed {
+			r.route(all, w)
 		}
 	}
 	for _, q := range queues {
 		q.filledThrough(through)
 	}
+}
+
+func waitingFor(n news.News, why cause) waiting {
+	if n.Overtook {
+		why |= overtaken
+	}
+	return waiting{id: n.Entry.ID, flight: n.Flight, why: why, told: summaryOf(n), crowded: isCrowded(n)}
 }
 
 func (r *router) routeLive(to audience) {
@@ -121,7 +128,7 @@ func (r *router) routeLive(to audience) {
 			continue
 		}
 		if operator := r.config.OperatorOf(e.ID); operator == "" || to[operator] != nil {
-			r.route(to, e.ID, catchingUp)
+			r.route(to, waiting{id: e.ID, why: catchingUp})
 		}
 	}
 }
@@ -132,21 +139,22 @@ func (r *router) routeUnnamed(to audience) {
 	}
 	r.lookedAt = time.Now()
 	maps.DeleteFunc(r.unnamed, func(id index.ID, since time.Time) bool {
-		return r.route(to, id, catchingUp) || time.Since(since) > namePatience && r.config.Proposer.Index.Get(id) == nil
+		return r.route(to, waiting{id: id, why: catchingUp}) || time.Since(since) > namePatience && r.config.Proposer.Index.Get(id) == nil
 	})
 }
 
 // route adds a flight to its operator's queues, and reports whether the book has its name.
-func (r *router) route(to audience, id index.ID, why cause) bool {
-	record, _ := r.records.Any(id) // A book that cannot be read is asked again.
+func (r *router) route(to audience, w waiting) bool {
+	record, _ := r.records.Any(w.id) // A book that cannot be read is asked again.
 	if record == nil {
-		if _, known := r.unnamed[id]; !known {
-			r.unnamed[id] = time.Now()
+		if _, known := r.unnamed[w.id]; !known {
+			r.unnamed[w.id] = time.Now()
 		}
 		return false
 	}
+	w.flight = record.Flight
 	for _, q := range to[record.Operator] {
-		q.add(id, record.Flight, why)
+		q.add(w)
 	}
 	return true
 }

@@ -11,12 +11,10 @@ import (
 	"context"
 	"encoding/json"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/cadence"
-	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/news"
@@ -33,6 +31,10 @@ const (
 	throughGrain = int64(time.Minute / time.Microsecond)
 	// messageFlags keeps a message under about 100 kB, which is all that some web frameworks take.
 	messageFlags = 500
+	// A flight with more than messageFlags is sent with only reasonFlags for each reason.
+	reasonFlags = messageFlags / 5
+	// A flight with more than crowdedFlags waits in a line of its own.
+	crowdedFlags = 10
 )
 
 // progress is what the book keeps of a webhook's deliveries.
@@ -130,8 +132,7 @@ func (s *sender) drain(ctx context.Context) (int64, error) {
 		if len(batch) == 0 {
 			return through, err
 		}
-		gap := slices.ContainsFunc(batch, func(w waiting) bool { return w.why&(catchingUp|overtaken) != 0 })
-		if err := s.tell(ctx, batch, gap); err != nil || through != 0 {
+		if err := s.tell(ctx, batch, false); err != nil || through != 0 {
 			return through, err
 		}
 	}
@@ -155,7 +156,7 @@ func (s *sender) tellClosed(ctx context.Context) error {
 			if record, err := s.records.Any(id); err != nil {
 				return err
 			} else if record != nil && record.Operator == s.hook.Operator {
-				s.queue.add(id, record.Flight, catchingUp)
+				s.queue.add(waiting{id: id, flight: record.Flight, why: catchingUp})
 			}
 		}
 		if _, err := s.drain(ctx); err != nil || next == "" {
@@ -165,11 +166,23 @@ func (s *sender) tellClosed(ctx context.Context) error {
 	}
 }
 
-// tell returns once the receiver has taken where some flights stand.
+// tell returns once the receiver has taken where some flights stand, or they are back in the queue.
 func (s *sender) tell(ctx context.Context, batch []waiting, gap bool) error {
-	flights, err := s.read(ctx, batch)
-	readAt := s.now()
-	for more := true; more && err == nil; more = len(flights) > 0 {
+	read, err := s.read(ctx, batch)
+	readAt, flights := s.now(), []client.FlightNews{}
+	for i, latest := range read {
+		w := batch[i]
+		if isCrowded(latest) && !w.crowded {
+			w.crowded = true
+			s.queue.add(w)
+			continue
+		}
+		gap = gap || w.leavesGap(latest)
+		if latest.Entry != nil {
+			flights = append(flights, describeFlight(w.flight, latest))
+		}
+	}
+	for more := gap || len(flights) > 0; more && err == nil; more = len(flights) > 0 {
 		n := fitting(flights)
 		s.sequence, s.inHand = s.sequence+1, len(flights)
 		err = s.send(ctx, encode(client.WebhookMessage{
@@ -182,6 +195,8 @@ func (s *sender) tell(ctx context.Context, batch []waiting, gap bool) error {
 	return err
 }
 
+func isCrowded(n news.News) bool { return len(n.Flags) > crowdedFlags }
+
 // fitting returns how many flights go in the next message. The first always does.
 func fitting(flights []client.FlightNews) int {
 	flags := 0
@@ -193,27 +208,32 @@ func fitting(flights []client.FlightNews) int {
 	return len(flights)
 }
 
-// read takes flags from the news, so a webhook costs no search. It leaves out a flight that the provider no longer knows.
-func (s *sender) read(ctx context.Context, batch []waiting) ([]client.FlightNews, error) {
+// read takes flags from the news, so a webhook costs no search. A flight that the provider no longer knows has no Entry.
+func (s *sender) read(ctx context.Context, batch []waiting) ([]news.News, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute) // The flags of a costly plan may take long.
 	defer cancel()
-	resets, flights := s.config.Flights.Resets(), []client.FlightNews{}
-	err := s.config.News.Await(ctx, access.Caller{Operator: s.hook.Operator})
-	for i := 0; i < len(batch) && err == nil; i++ {
+	resets, ids, read := s.config.Flights.Resets(), make([]index.ID, len(batch)), make([]news.News, len(batch))
+	for i, w := range batch {
+		ids[i] = w.id
+	}
+	if err := s.config.News.AwaitFlights(ctx, ids); err != nil {
+		return nil, err
+	}
+	for i, id := range ids {
 		// The news comes first, so that it is no later than the version that Tell records.
-		standing, notable := s.config.News.Latest(batch[i].id)
-		var latest news.News
-		if latest, err = s.config.Flights.Tell(ctx, batch[i].id); notable {
-			latest = standing.News
+		standing, notable := s.config.News.Latest(id)
+		latest, err := s.config.Flights.Tell(ctx, id)
+		if err != nil {
+			return nil, err
 		}
-		if latest.Entry != nil {
-			flights = append(flights, describeFlight(batch[i].flight, latest))
+		if read[i] = latest; notable {
+			read[i] = standing.News
 		}
 	}
 	if s.config.Flights.Resets() != resets { // An index that is being rebuilt passes through old states.
 		return nil, errLost
 	}
-	return flights, err
+	return read, nil
 }
 
 func describeFlight(flight string, n news.News) client.FlightNews {
@@ -225,8 +245,14 @@ func describeFlight(flight string, n news.News) client.FlightNews {
 	if n.Undone {
 		shown.Flags = append(shown.Flags, client.Flag{Reason: "undone", Reservation: shown.Reservation})
 	}
+	listed := map[string]int{}
 	for _, flag := range n.Flags {
-		shown.Flags = append(shown.Flags, client.Flag{Reason: news.FlagReason(flag), Reservation: flag.ID.String()})
+		reason := news.FlagReason(flag)
+		if listed[reason]++; len(n.Flags) > messageFlags && listed[reason] > reasonFlags {
+			shown.MoreFlags++
+		} else {
+			shown.Flags = append(shown.Flags, client.Flag{Reason: reason, Reservation: flag.ID.String()})
+		}
 	}
 	return shown
 }

@@ -46,6 +46,9 @@ func (m *Meter) Generous() bool { return m != nil && m.generous }
 // LocalMeter returns a meter that is Over soon after ctx ends.
 func LocalMeter(ctx context.Context) *Meter { return &Meter{ctx: ctx} }
 
+// LocalMeterAfter is LocalMeter for a job that may do so much work before it first looks at ctx.
+func LocalMeterAfter(ctx context.Context, work int64) *Meter { return &Meter{ctx: ctx, limit: work} }
+
 // PausingMeter is LocalMeter for a job that shares its time with others. Yield calls pause now and then.
 func PausingMeter(ctx context.Context, pause func()) *Meter { return &Meter{ctx: ctx, pause: pause} }
 

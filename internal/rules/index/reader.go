@@ -25,6 +25,13 @@ func (x *Index) Reader(ctx context.Context) *Reader {
 	return &Reader{x.state.Load(), ctx, geo.LocalMeter(ctx)}
 }
 
+// Glance returns a reader whose reads fail once they have cost so much.
+func (x *Index) Glance(cost time.Duration) *Reader {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return &Reader{x.state.Load(), ended, geo.LocalMeterAfter(ended, int64(cost))}
+}
+
 // Cost is about the processor time that the reads so far have taken.
 func (r *Reader) Cost() time.Duration { return time.Duration(r.meter.Spent()) }
 

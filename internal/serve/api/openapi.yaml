@@ -1747,6 +1747,7 @@ components:
         custodian: {type: string}
         handoff_overdue: {type: string}
         flags: {$ref: "#/components/schemas/Flags"}
+        more_flags: {type: integer, description: How many flags a webhook's message has left out. A read of the flight lists them all.}
     WebhookRequest:
       type: object
       additionalProperties: false

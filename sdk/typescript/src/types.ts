@@ -103,6 +103,8 @@ export interface components {
             custodian: string;
             handoff_overdue?: string;
             flags: components["schemas"]["Flags"];
+            /** @description How many flags a webhook's message has left out. A read of the flight lists them all. */
+            more_flags?: number;
         };
         /** Obstacles */
         Obstacles: {

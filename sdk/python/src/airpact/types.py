@@ -448,6 +448,9 @@ class FlightNews(BaseModel):
     state: str
     token: str
     handoff_overdue: str | None = None
+    more_flags: int | None = None
+    """How many flags a webhook's message has left out. A read of the flight lists them all."""
+
     provider: str | None = None
     """The flight's own."""
 
