@@ -44,7 +44,7 @@ func TestALongCallWaitsForABusyNodeAndNotForAFrozenOne(t *testing.T) {
 			return err
 		},
 		"lift": func(ctx context.Context, c *client.Client) error {
-			_, err := c.LiftGeozones(ctx, "set")
+			_, err := c.LiftGeozones(ctx, "set", client.ImportOptions{})
 			return err
 		},
 	} {

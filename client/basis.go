@@ -30,10 +30,6 @@ const (
 // That costs each write one more trip to its node, so this client does not send it.
 const KeyHeader = "Idempotency-Key"
 
-// WaitedHeader goes with an import of geozones, and has the milliseconds since its call's first try.
-// It keeps an import that no node has heard of meanwhile from passing for newer than it is.
-const WaitedHeader = "Airpact-Waited"
-
 // tries is what one write's tries share.
 type tries struct {
 	call string

@@ -53,7 +53,6 @@ type Request struct {
 	tries       *tries
 	lastEventID string
 	isStream    bool
-	isImport    bool
 	// isCompact is set if Body is in the compact encoding, and takesCompact if the answer may be.
 	isCompact, takesCompact bool
 }
@@ -264,9 +263,6 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 	}
 	if request.bearsBasis() {
 		request.tries.state(r.Header, c.basis.get())
-	}
-	if request.isImport {
-		r.Header.Set(WaitedHeader, strconv.FormatInt(time.Since(request.tries.began.now).Milliseconds(), 10))
 	}
 	if request.lastEventID != "" {
 		r.Header.Set("Last-Event-ID", request.lastEventID)

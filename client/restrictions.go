@@ -30,14 +30,19 @@ func (c *Client) PutRestriction(ctx context.Context, id, token string, closed Re
 	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id) + c.demand, IfMatch: token, Body: &closed})
 }
 
-// DeleteRestriction lifts a restriction.
+// DeleteRestriction lifts a restriction that is no geozone.
 func (c *Client) DeleteRestriction(ctx context.Context, id string) error {
 	return c.remove(ctx, restrictionPath(id)+c.demand)
 }
 
 // LiftRestriction is DeleteRestriction for a caller that wants the last version, with the Assurance of its lifting.
 func (c *Client) LiftRestriction(ctx context.Context, id string) (*Reservation, error) {
-	return call[Reservation](ctx, c, Request{Method: http.MethodDelete, Path: restrictionPath(id) + c.demand})
+	return c.LiftVersion(ctx, id, "")
+}
+
+// LiftVersion is LiftRestriction for only the version with this token. A geozone is lifted only so.
+func (c *Client) LiftVersion(ctx context.Context, id, token string) (*Reservation, error) {
+	return call[Reservation](ctx, c, Request{Method: http.MethodDelete, Path: restrictionPath(id) + c.demand, IfMatch: token})
 }
 
 // Admit lets a reservation into a restriction or, if admitted is false, no longer does.
@@ -62,6 +67,8 @@ const (
 // Imported lists, by name, every zone of a file and every zone that it lifted.
 type Imported struct {
 	Zones []ImportedZone `json:"zones"`
+	// Edition names what the set holds now. A dry run gives the edition that it compared the file with.
+	Edition string `json:"edition"`
 	// Assurance is Certified or Majority. A dry run has none.
 	Assurance string `json:"assurance,omitempty"`
 }
@@ -79,6 +86,8 @@ type ImportedZone struct {
 type ImportOptions struct {
 	// DryRun changes nothing.
 	DryRun bool
+	// Replaces is the Edition of a dry run or of the last import. Without it, an import may only add zones.
+	Replaces string
 	// GroundElevationM and GeoidM are as in Datum, and hold for every zone.
 	GroundElevationM []float64
 	GeoidM           *float64
@@ -96,27 +105,29 @@ func (c *Client) ImportGeozones(ctx context.Context, set string, file []byte, op
 	if options.GeoidM != nil {
 		query.Set("geoid_m", fmt.Sprint(*options.GeoidM))
 	}
-	return c.sendGeozones(ctx, Request{Method: http.MethodPut, Path: "/v1/geozones/" + url.PathEscape(set) + "?" + query.Encode(), Body: file})
+	return c.sendGeozones(ctx, Request{Method: http.MethodPut, Path: setPath(set) + "?" + query.Encode(), IfMatch: options.Replaces, Body: file})
 }
 
-// LiftGeozones lifts every zone of a set.
-func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error) {
-	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)})
+// LiftGeozones lifts every zone of a set. It takes only the options DryRun and Replaces.
+func (c *Client) LiftGeozones(ctx context.Context, set string, options ImportOptions) (*Imported, error) {
+	path := fmt.Sprint(setPath(set), "?dry_run=", options.DryRun)
+	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: path, IfMatch: options.Replaces})
 }
+
+func setPath(set string) string { return "/v1/geozones/" + url.PathEscape(set) }
 
 func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, error) {
 	var done Imported
-	request.isImport = true
 	request, file, _ := c.prepare(ctx, request) // A file needs no encoding.
-	placed := false
+	renewed := false
 	err := c.retry(ctx, request, func(at *node) (int, error) {
 		ctx, stop := c.whileAlive(ctx, at)
 		defer stop()
-		if !placed {
+		if !renewed {
 			if status, err := c.renewBasis(ctx, at, request.Path); err != nil {
 				return status, err
 			}
-			placed = true
+			renewed = true
 		}
 		return c.ask(ctx, at, request, file, &done)
 	})
@@ -126,8 +137,8 @@ func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, 
 	return &done, nil
 }
 
-// renewBasis comes before an import's first try. That try's basis is its place among the set's editions, so it must be
-// from after every change that has been answered. The refusal of a dry run with no file and no basis bears such a one.
+// renewBasis comes before an import's first try. With a basis from before the set's last change, that try would
+// get 425, and the file would be sent twice. The refusal of a dry run with no file and no basis bears a new basis.
 func (c *Client) renewBasis(ctx context.Context, at *node, path string) (int, error) {
 	set, _, _ := strings.Cut(path, "?")
 	probe := Request{Method: http.MethodPut, Path: set + "?dry_run=true", tries: &tries{call: rand.Text(), asks: true}}

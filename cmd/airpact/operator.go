@@ -214,7 +214,7 @@ func (o *operator) explain(err error) error {
 		hint = "Set AIRPACT_TOKEN, or --token-file, to a credential from this provider or a token from 'airpact login'."
 	case status == http.StatusForbidden && len(o.urls) == 0 && strings.Contains(err.Error(), "priority"):
 		hint = "In a local pool, '--as emergency' may use priorities up to 100."
-	case status == http.StatusPreconditionRequired:
+	case status == http.StatusPreconditionRequired && strings.Contains(err.Error(), "another plan"):
 		hint = "Add --replace to change that flight's plan, or choose another --id."
 	case status == http.StatusServiceUnavailable, dial != nil && dial.Op == "dial":
 		hint = "'airpact status' shows which nodes are running."

@@ -60,6 +60,7 @@ func publishCommand() *cobra.Command {
 		closed   client.RestrictionRequest
 		replaces string
 		id       string
+		token    string
 	)
 	cmd := &cobra.Command{
 		Use:     "publish",
@@ -72,6 +73,7 @@ func publishCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&closed.Permanent, "permanent", false, "keep it closed until it is lifted")
 	cmd.Flags().StringSliceVar(&closed.Admits, "admit", nil, "let in a `RESERVATION`")
 	cmd.Flags().StringVar(&replaces, "replace", "", "replace all of this `RESTRICTION`")
+	cmd.Flags().StringVar(&token, "if-match", "*", "replace only the version with this `TOKEN`, which a geozone needs")
 	cmd.Flags().StringVar(&id, "id", "", "publish it under this `UUID`, unless a restriction has that; by default a new one")
 	where.register(cmd, &o.heights)
 	cmd.MarkFlagsMutuallyExclusive("id", "replace")
@@ -91,7 +93,7 @@ func publishCommand() *cobra.Command {
 			})
 		}
 		if replaces != "" {
-			err = o.showRestriction(o.client.PutRestriction(ctx, replaces, "*", closed))
+			err = o.showRestriction(o.client.PutRestriction(ctx, replaces, token, closed))
 			if errors.Is(err, client.ErrOutcomeUnknown) {
 				err = fmt.Errorf("%w\nIt may be replaced. Look with 'airpact query' before you run this again, which would undo any change or admission since", err)
 			}
@@ -155,16 +157,21 @@ func admitCommand() *cobra.Command {
 
 func liftCommand() *cobra.Command {
 	var (
-		o   operator
-		set bool
+		o       operator
+		set     bool
+		options client.ImportOptions
 	)
 	cmd := &cobra.Command{Use: "lift RESTRICTION | --set NAME", Short: "Lift a restriction, or a whole set of geozones", Args: cobra.ExactArgs(1)}
 	cmd.Flags().BoolVar(&set, "set", false, "lift every zone that was imported under this name")
+	cmd.Flags().StringVar(&options.Replaces, "if-match", "", "lift only this `VERSION`: a set needs its edition, and a geozone its token")
+	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "with --set, list the zones and give the edition, and change nothing")
 	o.restrictionCommand(cmd, func(ctx context.Context, args []string) error {
 		if set {
-			return o.showImported(o.client.LiftGeozones(ctx, args[0]))
+			return o.showImported(o.client.LiftGeozones(ctx, args[0], options))
+		} else if options.DryRun {
+			return errors.New("--dry-run goes with --set")
 		}
-		last, err := o.client.LiftRestriction(ctx, args[0])
+		last, err := o.client.LiftVersion(ctx, args[0], options.Replaces)
 		if err != nil {
 			return err
 		}
@@ -186,11 +193,14 @@ func importCommand() *cobra.Command {
 		Use:   "import NAME FILE",
 		Short: "Import ED-318 or ED-269 geozones, or a new edition of them",
 		Long: `Make a file the whole of the set of geozones with this name. Zones that differ are
-changed, and those that the file no longer has are lifted. It is all or nothing, and never undoes a later change.`,
-		Example: `  airpact restrictions import national zones.json --ground-elevation 380,520 --dry-run`,
-		Args:    cobra.ExactArgs(2),
+changed, and those that the file no longer has are lifted. It is all or nothing.
+To change or lift any zone, name the edition that the file replaces. A dry run gives it, and so does the last import.`,
+		Example: `  airpact restrictions import national zones.json --ground-elevation 380,520 --dry-run
+  airpact restrictions import national zones.json --ground-elevation 380,520 --if-match 48113`,
+		Args: cobra.ExactArgs(2),
 	}
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "say what it would do, and change nothing")
+	cmd.Flags().StringVar(&options.Replaces, "if-match", "", "the `EDITION` that the file replaces")
 	cmd.Flags().Func("ground-elevation", "the ground under all the zones in metres above sea level, in place of your provider's tiles: `LOWEST,HIGHEST`",
 		setNumbers(&options.GroundElevationM, 2))
 	cmd.Flags().Func("geoid", "sea level in `metres` above the ellipsoid, in place of the built-in model", setNumber(&options.GeoidM))
@@ -201,13 +211,10 @@ changed, and those that the file no longer has are lifted. It is all or nothing,
 		}
 		defer file.Close()
 		content, err := io.ReadAll(io.LimitReader(file, geozone.MaxBytes+1)) // The node refuses one that is too long.
-		if err == nil {
-			err = o.showImported(o.client.ImportGeozones(ctx, args[0], content, options))
+		if err != nil {
+			return err
 		}
-		if err == nil && options.DryRun && !o.asJSON {
-			o.sayf("That was a dry run, so nothing has changed.")
-		}
-		return err
+		return o.showImported(o.client.ImportGeozones(ctx, args[0], content, options))
 	})
 }
 
@@ -246,6 +253,11 @@ func (o *operator) showImported(done *client.Imported, err error) error {
 		}
 		o.sayf("%d added, %d changed, %d lifted, %d unchanged, %d skipped.",
 			counts[client.ZoneAdded], counts[client.ZoneChanged], counts[client.ZoneLifted], counts[client.ZoneUnchanged], counts[client.ZoneSkipped])
+		if done.Assurance == "" {
+			o.sayf("That was a dry run, so nothing has changed. To do it, replace --dry-run by --if-match %s", done.Edition)
+			return
+		}
+		o.sayf("The set is now at edition %s.", done.Edition)
 		o.assurance(done.Assurance)
 	})
 }

@@ -4,14 +4,9 @@ package provider
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -45,33 +40,6 @@ func (w Writer) Commit(ctx context.Context, class replica.Class, c *index.Commit
 // Remove lifts an authority's restriction, and returns its last version.
 func (w Writer) Remove(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
 	return w.p.removeRaw(ctx, id, token, authority)
-}
-
-// FirstArrival returns when the first try of a request's call arrived at any of the provider's nodes. If this
-// try is the first, it notes and returns arrived.
-func (w Writer) FirstArrival(ctx context.Context, arrived index.Beginning) (index.Beginning, error) {
-	call, _ := attempts.CallOf(ctx)
-	if call == "" {
-		return arrived, nil
-	}
-	if err := w.p.FreshBook(ctx); err != nil {
-		return arrived, err
-	}
-	name := fmt.Sprintf("began\x00%016x", w.p.secret.CallName(call))
-	var first index.Beginning
-	var damage error
-	err := w.p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
-		damage = json.Unmarshal(value, &first)
-		return false
-	})
-	if err = errors.Join(err, damage); err == nil && first == (index.Beginning{}) {
-		value, _ := json.Marshal(arrived) // It holds only numbers.
-		first, err = arrived, w.p.book.Do(ctx, book.Txn{Puts: w.p.note(name, value)})
-	}
-	if err != nil {
-		return arrived, unavailable(theBook, err)
-	}
-	return index.Beginning{Seq: min(first.Seq, arrived.Seq), At: min(first.At, arrived.At)}, nil
 }
 
 // MayCertify refuses a write that demands a certification which the pool cannot now give, unless it repeats what id holds.

@@ -38,8 +38,6 @@ type Origin struct {
 	Relayed bool
 	// Arrived is when a request that states no basis reached this machine.
 	Arrived time.Time
-	// FirstTried is when the client says that it first tried the call, or is zero.
-	FirstTried time.Time
 	// Call is the same for every try of one call, and for no other. It is "" if the client did not name it.
 	Call string
 	// Repeats is the basis of the call's first try that got no answer, or 0 if there has been none.

@@ -5,8 +5,11 @@ package restrictions
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/airpact/airpact/client"
@@ -17,7 +20,9 @@ import (
 
 // difference is what makes a set hold an edition. lifts and strangers are as in index.Switch.
 type difference struct {
-	authority        string
+	authority string
+	// from is the set's edition just before it was read. If it is still in force, it is what was read.
+	from             index.SetEdition
 	stages           []*index.Stage
 	lifts, strangers []index.ID
 	// changes are what the switch is expected to report.
@@ -42,7 +47,8 @@ func (m *Import) held() map[index.ID]*index.Entry {
 }
 
 func (m *Import) compare(file *geozone.File) *difference {
-	diff, gone, early := &difference{authority: m.authority}, m.held(), !file.ValidFrom.IsZero()
+	diff := &difference{authority: m.authority, from: m.index.SetEdition(m.authority, m.set)}
+	gone, early := m.held(), !file.ValidFrom.IsZero()
 	inherited := map[index.ID]index.ID{}
 	// Earlier releases named namesakes by their place in the file, as R12 and R12#2.
 	// So a name that had a second, and has none now, may be another zone's.
@@ -90,9 +96,34 @@ func isZone(e *index.Entry, plan *geo.Plan, notice index.Notice) bool {
 	return e.Notice.Reason == notice.Reason && e.Notice.Schedule == notice.Schedule && bytes.Equal(e.Plan.AppendBinary(nil), plan.AppendBinary(nil))
 }
 
+// opened counts the zones that would be changed or lifted.
+func (d *difference) opened() (zones int) {
+	for _, c := range d.changes {
+		if c.Was {
+			zones++
+		}
+	}
+	return zones
+}
+
+// checkEdition refuses to change or lift a zone, unless the caller has named the edition in force.
+func (d *difference) checkEdition(named string) error {
+	opened := d.opened()
+	if name, err := strconv.ParseUint(named, 10, 64); opened == 0 || err == nil && d.from.Is(name) {
+		return nil
+	}
+	what := fmt.Sprintf("this would change or lift %d of the set's zones and add %d, and has done none of that. "+
+		"A dry run lists them and gives the edition in force: to replace it, name it in If-Match (--if-match)",
+		opened, len(d.changes)-opened)
+	if named == "" || named == "*" {
+		return failure(http.StatusPreconditionRequired, index.NeedsToken.String(), "no edition is named; "+what)
+	}
+	return failure(http.StatusPreconditionFailed, index.WrongToken.String(), "the edition that is named is not in force; "+what)
+}
+
 // checkDate refuses a file that would change or lift a zone before it is valid.
 func (d *difference) checkDate(file *geozone.File) error {
-	if file.ValidFrom.IsZero() || !slices.ContainsFunc(d.changes, func(c index.ZoneChange) bool { return c.Was }) {
+	if file.ValidFrom.IsZero() || d.opened() == 0 {
 		return nil
 	}
 	return invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
@@ -100,7 +131,7 @@ func (d *difference) checkDate(file *geozone.File) error {
 }
 
 // answer tells of every zone of the file, and of every zone that changes lift.
-func (d *difference) answer(changes []index.ZoneChange) *client.Imported {
+func (d *difference) answer(changes []index.ZoneChange, edition uint64) *client.Imported {
 	zones, places := append([]client.ImportedZone{}, d.told...), make(map[string]int, len(d.told))
 	for i, zone := range zones {
 		places[zone.Restriction] = i
@@ -114,7 +145,7 @@ func (d *difference) answer(changes []index.ZoneChange) *client.Imported {
 		}
 	}
 	slices.SortStableFunc(zones, func(a, b client.ImportedZone) int { return strings.Compare(a.Zone, b.Zone) })
-	return &client.Imported{Zones: zones}
+	return &client.Imported{Zones: zones, Edition: strconv.FormatUint(edition, 10)}
 }
 
 func wordFor(c index.ZoneChange) string {

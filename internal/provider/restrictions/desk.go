@@ -28,7 +28,6 @@ type Pool interface {
 		again func(*index.Verdict) bool) (*index.Verdict, error)
 	Announce(command index.Command)
 	Fence(ctx context.Context, id index.ID) error
-	FirstArrival(ctx context.Context, arrived index.Beginning) (index.Beginning, error)
 
 	MayCertify(ctx context.Context, id index.ID, repeats func(*index.Entry) bool) error
 	Fingerprint(id index.ID, plan *geo.Plan, details []byte) index.Fingerprint

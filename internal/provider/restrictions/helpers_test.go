@@ -3,6 +3,7 @@ package restrictions_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -83,9 +84,18 @@ func (w world) file(e edition) *geozone.File {
 	return file
 }
 
-// send makes one try of an import into the set "land". upload, if it is not nil, runs while the file arrives.
+// inForce names the present edition of the set "land".
+func inForce(n *providertest.Node) string {
+	return fmt.Sprint(n.Index.SetEdition(n.Index.Charter().Authorities[0].ID, "land").Until)
+}
+
+// send makes one try of an import that replaces the present edition. upload, if it is not nil, runs while the file arrives.
 func send(ctx context.Context, n *providertest.Node, file *geozone.File, upload func()) (*client.Imported, error) {
-	m, err := n.BeginImport(ctx, admin, "land")
+	return sendFor(ctx, n, inForce(n), file, upload)
+}
+
+func sendFor(ctx context.Context, n *providertest.Node, replaces string, file *geozone.File, upload func()) (*client.Imported, error) {
+	m, err := n.BeginImport(ctx, admin, "land", replaces)
 	if err != nil {
 		return nil, err
 	}

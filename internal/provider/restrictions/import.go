@@ -2,9 +2,11 @@ package restrictions
 
 // This file imports one edition of an authority's set of geozones.
 //
-// An import notes when it began, and waits for its file. It compares that with the set (compare.go), stages
-// the zones that differ, and switches to them in one command. So it is all or nothing, and one that is cut
-// short leaves nothing to finish. The index refuses the switch unless the import began after the set's last change did.
+// An import compares its file with the set (compare.go), stages the zones that differ, and switches to them in
+// one command. So it is all or nothing, and one that is cut short leaves nothing to finish.
+//
+// An import that changes or lifts a zone must name the edition that it replaces, so one that was held up on its
+// way opens nothing that a newer edition closed. One that only adds zones opens no sky, so it never loses a race.
 
 import (
 	"cmp"
@@ -36,9 +38,6 @@ const (
 )
 
 var (
-	errOvertaken = failure(http.StatusPreconditionFailed, "wrong_token",
-		"the set may have been changed since this import began, by another import or by hand; "+
-			"nothing was changed, so import this edition again only if it should replace what stands")
 	errOtherFile = failure(http.StatusGatewayTimeout, "outcome_unknown",
 		"an earlier try of this call imported zones that differ from this file's; to put this file in force, import it under a new key")
 	errNotStaged = failure(http.StatusServiceUnavailable, "no_majority",
@@ -51,8 +50,8 @@ type Import struct {
 	authority, set string
 	// sender stands for the set and the operator, in the index's fence.
 	sender index.ID
-	// The import began no earlier than since, and no later than began.
-	since, began index.Beginning
+	// replaces is the edition that the caller named, or "".
+	replaces string
 	// earlier is the verdict with which an earlier try of the same call switched, or nil.
 	// forgotten is set if this node cannot tell whether one did.
 	earlier   *index.Verdict
@@ -61,40 +60,26 @@ type Import struct {
 	stopKeeping func()
 }
 
-// BeginImport gives an import its place among the set's editions, before its file is read. The caller closes it.
-func (d *Desk) BeginImport(ctx context.Context, c provider.Caller, set string) (*Import, error) {
+// BeginImport admits an import that replaces an edition, before its file is read. The caller closes it.
+func (d *Desk) BeginImport(ctx context.Context, c provider.Caller, set, replaces string) (*Import, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepWait)
 	defer cancel()
 	authority, err := d.authorityOf(ctx, c, index.ID{})
 	if err == nil {
 		err = cmp.Or(access.CheckName("id", set), provider.Explain(d.proposer.Ready()))
 	}
-	m := &Import{Desk: d, authority: authority, set: set, sender: d.senderOf(c, set)}
+	m := &Import{Desk: d, authority: authority, set: set, replaces: replaces, sender: d.senderOf(c, set)}
 	if err == nil {
 		err = m.admit(ctx, c)
 	}
-	if err == nil {
-		err = m.place(ctx)
+	if err == nil && m.earlier == nil { // A try that was given up before the set's last change must not even add a zone.
+		err = d.proposer.GuardRecord(ctx, d.index.SetEdition(authority, set).Since, index.UndoesNothing)
 	}
 	if err != nil {
 		return nil, provider.Explain(err)
 	}
 	m.stopKeeping = d.proposer.KeepBasis(ctx, m.sender)
 	return m, nil
-}
-
-// place works out when the import began. A try that was turned away counts too, such as one that is sent back for a basis.
-func (m *Import) place(ctx context.Context) error {
-	arrived, err := m.proposer.Arrival(ctx)
-	if err == nil {
-		m.began, err = m.pool.FirstArrival(ctx, arrived)
-	}
-	if err != nil {
-		return err
-	}
-	heard, err := m.proposer.HeardBefore(ctx)
-	m.since = index.Beginning{Seq: min(m.began.Seq, heard), At: m.began.At}
-	return err
 }
 
 // senderOf returns an id that is no flight's, since no flight's name has a slash.
@@ -138,7 +123,11 @@ func (m *Import) Try(ctx context.Context, caller Standing, file *geozone.File) (
 		return nil, err
 	}
 	diff := m.compare(file)
-	return diff.answer(diff.changes), diff.checkDate(file)
+	err := diff.checkDate(file)
+	if m.replaces != "" {
+		err = cmp.Or(err, diff.checkEdition(m.replaces))
+	}
+	return diff.answer(diff.changes, diff.from.Until), err
 }
 
 // Standing returns an import's caller as it is at that moment, or why its credential is now refused.
@@ -160,41 +149,41 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		return nil, err
 	}
 	for {
-		last := m.index.LastChange(m.authority, m.set)
 		diff := m.compare(file)
-		if !last.YieldsTo(m.since, m.index.Present()) { // Any try of this call that has switched is such a change.
-			return m.answerOvertaken(ctx, diff, last)
+		if m.recall(ctx); m.earlier != nil {
+			return m.answerRepeat(diff)
 		}
-		if err := diff.checkDate(file); err != nil {
+		// Any try of this call that has switched has changed the set.
+		if _, firstTried := attempts.CallOf(ctx); m.forgotten != nil && diff.from.Since > firstTried {
+			return nil, m.forgotten
+		}
+		if err := cmp.Or(diff.checkDate(file), diff.checkEdition(m.replaces)); err != nil {
 			return nil, err
 		}
-		switch v, err := m.switchTo(ctx, caller, diff, last); {
+		switch v, err := m.switchTo(ctx, caller, diff); {
 		case err != nil:
 			return nil, err
 		case v.Outcome.OK():
-			return diff.answer(v.Switched), nil
-		case v.Outcome != index.Behind && v.Outcome != index.WrongToken: // After those two, the set's last change says what to do.
+			return diff.answer(v.Switched, v.Seq), nil
+		case v.Outcome != index.Behind:
 			return nil, provider.VerdictError(v)
 		}
 	}
 }
 
-// answerOvertaken answers an import that can no longer switch.
-func (m *Import) answerOvertaken(ctx context.Context, diff *difference, last index.SetChange) (*client.Imported, error) {
-	switch m.recall(ctx); {
-	case m.earlier == nil:
-		return nil, cmp.Or[error](m.forgotten, errOvertaken)
-	case m.earlier.Seq == last.Seq && len(diff.changes) > 0: // It is no refusal, since one file can also read differently later.
+// answerRepeat answers a call of which an earlier try has switched.
+func (m *Import) answerRepeat(diff *difference) (*client.Imported, error) {
+	if diff.from.Is(m.earlier.Seq) && len(diff.changes) > 0 { // It is no refusal, since one file can also read differently later.
 		return nil, errOtherFile
 	}
-	return diff.answer(m.earlier.Switched), nil
+	return diff.answer(m.earlier.Switched, m.earlier.Seq), nil
 }
 
-// switchTo stages a difference from the set as last left it, and switches to that.
-func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference, last index.SetChange) (v *index.Verdict, err error) {
+// switchTo stages a difference, and switches to that.
+func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference) (v *index.Verdict, err error) {
 	command := &index.Switch{
 		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
-		Lifts: diff.lifts, Strangers: diff.strangers, Since: m.since, Began: m.began, Follows: last.Seq, Sender: m.sender,
+		Lifts: diff.lifts, Strangers: diff.strangers, Follows: diff.from.Until, Sender: m.sender,
 	}
 	defer func() {
 		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.

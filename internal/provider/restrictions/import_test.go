@@ -197,10 +197,10 @@ func TestAZoneIsUnchangedAfterAFlightThatItAdmittedHasClosed(t *testing.T) {
 func TestAStandInStaysUntilTheNextImport(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		w.imports(first)
-		zone, standIn := w.zone("a").ID, index.BrandOf("alpha").On(index.ID{9})
+		zone, standIn := w.zone("a"), index.BrandOf("alpha").On(index.ID{9})
 		_, _, err := w.far.Restrict(w.ctx(), admin, standIn, "", w.plan(0.07), index.Notice{Zone: "land/a"})
 		require.NoError(w, err)
-		require.NoError(w, errorOf(w.far.Lift(w.ctx(), admin, zone, "")))
+		require.NoError(w, errorOf(w.far.Lift(w.ctx(), admin, zone.ID, zone.Token.String())))
 		w.holds(edition{"a": 0.07, "b": 0.02, "gone": 0.03})
 		require.Len(w, w.imports(first).Zones, len(first))
 		w.holds(first)
@@ -210,7 +210,7 @@ func TestAStandInStaysUntilTheNextImport(t *testing.T) {
 func TestAMovedAuthorityTakesItsZonesWithIt(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		w.imports(edition{"kept": 0.01, "old": 0.02})
-		b, older := w.Node("bravo-1"), w.try("older", 0)
+		b, older := w.Node("bravo-1"), inForce(w.far)
 		moved := b.Index.Charter().Propose()
 		moved.Charter.Authorities[0].Provider = "bravo"
 		for _, member := range w.Charter.Providers {
@@ -220,7 +220,7 @@ func TestAMovedAuthorityTakesItsZonesWithIt(t *testing.T) {
 		id, flight := w.zone("kept").ID, index.ID{1}
 		require.NoError(w, errorOf(b.Admit(w.ctx(), admin, id, flight, "", true)))
 		require.NoError(w, errorOf(send(w.ctx(), b, w.file(edition{"kept": 0.03, "new": 0.02}), nil)))
-		w.fails(http.StatusPreconditionFailed, errorOf(send(older, b, w.file(first), nil)))
+		w.fails(http.StatusPreconditionFailed, errorOf(sendFor(w.ctx(), b, older, w.file(first), nil)))
 		require.Nil(w, w.zone("old"))
 		require.NotNil(w, w.zone("new"))
 		require.Equal(w, id, w.zone("kept").ID)

@@ -3,6 +3,7 @@ package restrictions_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,53 +11,53 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 var (
 	older = edition{"a": 0.01, "b": 0.05}
 	newer = edition{"a": 0.01, "b": 0.02, "stadium": 0.06}
+	wider = edition{"a": 0.01, "b": 0.02, "gone": 0.03, "stadium": 0.06}
 )
 
 // eachClient runs a test for a client that states a basis, and for one that does not. The set begins as first.
 func eachClient(t *testing.T, test func(w world, request func() context.Context)) {
 	for name, request := range map[string]func(world) context.Context{"plain": world.plain, "with a basis": func(w world) context.Context { return w.try(rand.Text(), 0) }} {
-		t.Run(name, func(t *testing.T) {
-			inPool(t, options{}, func(w world) {
-				w.imports(first)
-				w.wait(time.Second)
-				test(w, func() context.Context { return request(w) })
+		for _, v := range []versions.Pool{4, 5} {
+			t.Run(fmt.Sprint(name, " in version ", v), func(t *testing.T) {
+				inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(v) }}, func(w world) {
+					w.imports(first)
+					w.wait(time.Second)
+					test(w, func() context.Context { return request(w) })
+				})
 			})
-		})
+		}
 	}
 }
 
 func TestAnOlderImportUndoesNoLaterChange(t *testing.T) {
 	changes := map[string]func(w world) edition{
-		"an import":                  func(w world) edition { w.imports(newer); return newer },
-		"an import of the same file": func(w world) edition { w.imports(first); return first },
-		"a lift of the set":          func(w world) edition { w.imports(nil); return nil },
+		"an import":                        func(w world) edition { w.imports(newer); return newer },
+		"an import of the same file":       func(w world) edition { w.imports(first); return first },
+		"a lift of the set, and an import": func(w world) edition { w.imports(nil); w.imports(first); return first },
 		"a replacement by hand": func(w world) edition {
-			_, _, err := w.far.Restrict(w.ctx(), admin, w.zone("gone").ID, "*", w.plan(0.08), index.Notice{})
+			_, _, err := w.far.Restrict(w.ctx(), admin, w.zone("gone").ID, w.zone("gone").Token.String(), w.plan(0.08), index.Notice{})
 			assert.NoError(w, err)
 			return edition{"a": 0.01, "b": 0.02, "gone": 0.08}
 		},
 		"a lift by hand": func(w world) edition {
-			assert.NoError(w, errorOf(w.far.Lift(w.ctx(), admin, w.zone("b").ID, "")))
+			assert.NoError(w, errorOf(w.far.Lift(w.ctx(), admin, w.zone("b").ID, w.zone("b").Token.String())))
 			return edition{"a": 0.01, "gone": 0.03}
 		},
 	}
 	// Each moment arranges for change to be made, and returns what runs while the file arrives.
 	moments := map[string]func(w world, change func()) (upload func()){
-		"before any node reads it": func(w world, change func()) func() {
-			w.wait(2 * time.Second)
-			change()
-			w.wait(time.Minute)
-			return nil
-		},
-		"as its file begins": func(_ world, change func()) func() { return change },
+		"before any node reads it": func(_ world, change func()) func() { change(); return nil },
+		"as its file begins":       func(_ world, change func()) func() { return change },
 		"during a long upload": func(w world, change func()) func() {
 			return func() { w.wait(time.Minute); change(); w.wait(5 * time.Minute) }
 		},
@@ -72,9 +73,9 @@ func TestAnOlderImportUndoesNoLaterChange(t *testing.T) {
 				t.Parallel()
 				eachClient(t, func(w world, request func() context.Context) {
 					var want edition
-					sent := request()
+					replaces := inForce(w.far)
 					upload := arrange(w, func() { want = change(w) })
-					w.fails(http.StatusPreconditionFailed, errorOf(send(sent, w.near, w.file(older), upload)))
+					w.fails(http.StatusPreconditionFailed, errorOf(sendFor(request(), w.near, replaces, w.file(older), upload)))
 					w.holds(want)
 					require.NoError(w, errorOf(send(request(), w.near, w.file(older), nil)), "a new call may replace it")
 					w.holds(older)
@@ -84,61 +85,61 @@ func TestAnOlderImportUndoesNoLaterChange(t *testing.T) {
 	}
 }
 
-func TestANewerImportOutlastsAnOlderOneThatFinishesFirst(t *testing.T) {
+func TestAnImportThatNamesNoEditionOnlyAdds(t *testing.T) {
+	eachClient(t, func(w world, request func() context.Context) {
+		for _, named := range []string{"", "*"} {
+			for _, opening := range []edition{nil, {"a": 0.01, "b": 0.02}, {"a": 0.01, "b": 0.02, "gone": 0.04}} {
+				w.fails(http.StatusPreconditionRequired, errorOf(sendFor(request(), w.near, named, w.file(opening), nil)))
+				w.holds(first)
+			}
+		}
+		done, err := sendFor(request(), w.near, "", w.file(wider), nil)
+		require.NoError(w, err)
+		w.holds(wider)
+		require.NoError(w, errorOf(sendFor(request(), w.near, done.Edition, w.file(nil), nil)))
+		w.holds(nil)
+	})
+}
+
+// afterARace imports a file that loses a race: an import of slower, which names the same edition, finishes first.
+func (w world) afterARace(ctx context.Context, slower, file edition, asItSwitches bool) error {
+	upload := func() { assert.NoError(w, errorOf(send(w.ctx(), w.far, w.file(slower), nil))) }
+	if asItSwitches {
+		before[*index.Switch](w, providertest.Deliver, upload)
+		upload = nil
+	}
+	return errorOf(send(ctx, w.near, w.file(file), upload))
+}
+
+func TestAnImportThatOnlyAddsLosesNoRace(t *testing.T) {
 	for _, asItSwitches := range []bool{false, true} {
 		eachClient(t, func(w world, request func() context.Context) {
-			m, err := w.far.BeginImport(w.ctx(), admin, "land")
-			require.NoError(w, err)
-			defer m.Close()
-			w.wait(300 * time.Millisecond)
-			upload := func() { assert.NoError(w, errorOf(m.Run(w.ctx(), always(admin), w.file(older)))) }
-			if asItSwitches { // It has found b unchanged, and must compare again.
-				before[*index.Switch](w, providertest.Deliver, upload)
-				upload = nil
-			}
-			require.NoError(w, errorOf(send(request(), w.near, w.file(newer), upload)))
-			w.holds(newer)
+			require.NoError(w, w.afterARace(request(), edition{"a": 0.01}, wider, asItSwitches))
+			w.holds(wider)
 		})
 	}
 }
 
-func TestALateTryOfAnOlderImportEndsNoOther(t *testing.T) {
-	eachClient(t, func(w world, request func() context.Context) {
-		late := w.try("given up", 0)
-		w.imports(second)
-		require.NoError(w, errorOf(send(request(), w.near, w.file(newer), func() {
-			w.fails(http.StatusPreconditionFailed, errorOf(send(late, w.far, w.file(older), nil)))
-		})))
-		w.holds(newer)
-	})
-}
-
-// Its first tries reached no node, or were turned away, so its basis is from after the newer edition.
-func TestAnImportCountsFromItsClientsFirstTry(t *testing.T) {
+func TestKnownIssueAnImportThatLosesARaceLeavesItsNewZonesOpen(t *testing.T) {
+	var closed bool
 	inPool(t, options{}, func(w world) {
 		w.imports(first)
-		w.wait(5 * time.Second)
-		began := time.Now()
-		again := func() context.Context {
-			return attempts.WithOrigin(w.Context(), attempts.Origin{Basis: w.far.Index.Seq(), Stated: true, FirstTried: began})
+		if err := w.afterARace(w.try("newer", 0), older, newer, false); err != nil {
+			w.fails(http.StatusPreconditionFailed, err)
 		}
-		w.wait(2 * time.Second)
-		w.imports(newer)
-		w.fails(http.StatusPreconditionFailed, errorOf(send(again(), w.near, w.file(older), nil)))
-		w.holds(newer)
-
-		began = time.Now()
-		w.wait(time.Minute)
-		require.NoError(w, errorOf(send(again(), w.near, w.file(older), nil)), "waiting alone refuses nothing")
+		closed = w.zone("stadium") != nil
 	})
+	known.Issue(t, closed, "the import got 412, and its new zone is open")
 }
 
-func TestAnImportBeginsWithATryThatWasSentBackForABasis(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		asks := attempts.WithOrigin(w.Context(), attempts.Origin{Stated: true, Call: "older"})
-		w.fails(http.StatusTooEarly, errorOf(send(asks, w.near, w.file(older), nil)))
-		w.imports(newer)
-		w.fails(http.StatusPreconditionFailed, errorOf(send(w.try("older", 0), w.far, w.file(older), nil)))
+func TestATryThatWasGivenUpAddsNoZoneAndEndsNoOtherImport(t *testing.T) {
+	eachClient(t, func(w world, request func() context.Context) {
+		late := w.try("given up", 0)
+		w.imports(nil)
+		require.NoError(w, errorOf(send(request(), w.near, w.file(newer), func() {
+			w.fails(http.StatusTooEarly, errorOf(send(late, w.far, w.file(older), nil)))
+			w.holds(nil)
+		})))
 		w.holds(newer)
 	})
 }

@@ -22,7 +22,7 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 				"horizontalProjection": {"type": "Circle", "center": [0.05, 0], "radius": %d}}]}]`, radiusM), &heights.Site{}, w.start)
 			require.NoError(w, err)
 			ctx := w.try(call, repeats)
-			m, err := n.BeginImport(ctx, admin, "land") // Its suspension comes while the file arrives.
+			m, err := n.BeginImport(ctx, admin, "land", "") // Its suspension comes while the file arrives.
 			require.NoError(w, err)
 			defer m.Close()
 			return m.Run(ctx, always(c), file)
@@ -48,7 +48,7 @@ func TestASuspendedAuthoritysRepeatOfAnAdmissionHeedsItsToken(t *testing.T) {
 		suspended.Suspended = true
 		w.imports(edition{"a": 0.01})
 		outdated := w.zone("a")
-		e, _, err := n.Restrict(w.ctx(), admin, outdated.ID, "*", w.plan(0.02), index.Notice{})
+		e, _, err := n.Restrict(w.ctx(), admin, outdated.ID, outdated.Token.String(), w.plan(0.02), index.Notice{})
 		require.NoError(w, err)
 		require.NoError(w, errorOf(n.Admit(w.ctx(), admin, e.ID, flight, e.Token.String(), true)))
 		require.NoError(w, errorOf(n.Admit(w.ctx(), suspended, e.ID, flight, e.Token.String(), true)))

@@ -1,7 +1,7 @@
 package chaos
 
 // This file imports editions of a set of geozones, two at a time at different nodes. The older of the two
-// may be held up on its way, or cut short. The checker judges what a rival's queries show meanwhile.
+// may be a lift, and may be held up on its way or cut short. The checker judges what a rival's queries show meanwhile.
 
 import (
 	"cmp"
@@ -50,8 +50,13 @@ func (s *street) reimport(ctx context.Context, stop <-chan struct{}, j *journal)
 		if err := s.raceImports(ctx, set, j); err != nil {
 			j.fail("geozones", "%s, by %s: %v", set, time.Now().UTC().Format(timeLayout), err)
 		}
+		c := s.providers[0].unrecorded
+		tried, err := c.LiftGeozones(ctx, set, client.ImportOptions{DryRun: true})
+		if err != nil {
+			return
+		}
 		from := time.Now()
-		if lifted, err := s.providers[0].unrecorded.LiftGeozones(ctx, set); err == nil && len(lifted.Zones) > 0 {
+		if lifted, err := c.LiftGeozones(ctx, set, client.ImportOptions{Replaces: tried.Edition}); err == nil && len(lifted.Zones) > 0 {
 			j.noteTier("a lift of geozones", lifted.Assurance, from)
 		}
 	})
@@ -64,27 +69,38 @@ type holdKey struct{}
 type holding struct{ http.RoundTripper }
 
 func (h holding) RoundTrip(r *http.Request) (*http.Response, error) {
-	if hold, ok := r.Context().Value(holdKey{}).(func()); ok && r.Header.Get(client.WaitedHeader) != "" {
+	if hold, ok := r.Context().Value(holdKey{}).(func()); ok && strings.HasPrefix(r.URL.Path, "/v1/geozones/") && r.Header.Get(client.BasisHeader) != "0" {
 		hold()
 	}
 	return h.RoundTripper.RoundTrip(r)
 }
 
-// importInto makes one try of an import at a node. hold runs once the try has its basis, and before it is sent.
-func (s *street) importInto(ctx context.Context, set string, node, number int, j *journal, hold func()) check.Import {
-	home, m := s.providers[0], check.Import{Edition: s.edition(number), Sent: time.Now()}
+// importInto makes one try of m at a node, and also returns the set's new edition. hold runs once the try has its basis, and before it is sent.
+func (s *street) importInto(ctx context.Context, set string, node int, m check.Import, j *journal, hold func()) (_ check.Import, edition string) {
+	home := s.providers[0]
+	c, options := home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)), client.ImportOptions{Replaces: m.Replaces}
 	ctx = context.WithValue(ctx, holdKey{}, sync.OnceFunc(func() { m.Begun = time.Now(); hold() }))
-	done, err := home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)).ImportGeozones(ctx, set, fileOf(m.Edition), client.ImportOptions{})
+	var done *client.Imported
+	var err error
+	if m.Sent = time.Now(); len(m.Edition) == 0 {
+		done, err = c.LiftGeozones(ctx, set, options)
+	} else {
+		done, err = c.ImportGeozones(ctx, set, fileOf(m.Edition), options)
+	}
 	m.Done, m.Status = time.Now(), client.StatusOf(err)
 	if m.Begun = cmp.Or(m.Begun, m.Done); err == nil {
-		m.Status, m.Certified = http.StatusOK, done.Assurance == client.Certified
+		m.Status, m.Certified, edition = http.StatusOK, done.Assurance == client.Certified, done.Edition
 		j.noteTier("an import", done.Assurance, m.Sent)
 	}
-	return m
+	return m, edition
 }
 
-// race imports two more editions. The older goes freely, waits until the newer has ended, or is cut short.
-func (s *street) race(ctx context.Context, set string, node int, j *journal) (older, newer check.Import) {
+// race sends two more editions, each to replace the first. The older goes freely, waits until the newer has ended, or is cut short.
+func (s *street) race(ctx context.Context, set, first string, node int, j *journal) (older, newer check.Import) {
+	older, newer = check.Import{Edition: s.edition(1), Replaces: first}, check.Import{Edition: s.edition(2), Replaces: first}
+	if rand.N(4) == 0 {
+		older.Edition = nil
+	}
 	olderCtx, cut := context.WithCancel(ctx)
 	defer cut()
 	begun, newerDone := make(chan struct{}), make(chan struct{})
@@ -93,9 +109,9 @@ func (s *street) race(ctx context.Context, set string, node int, j *journal) (ol
 		defer close(newerDone)
 		<-begun
 		pause(ctx, rand.N(importsApart))
-		newer = s.importInto(ctx, set, node+1, 2, j, func() {})
+		newer, _ = s.importInto(ctx, set, node+1, newer, j, func() {})
 	}()
-	older = s.importInto(olderCtx, set, node, 1, j, func() {
+	older, _ = s.importInto(olderCtx, set, node, older, j, func() {
 		noteBegun()
 		switch fate {
 		case 1:
@@ -111,11 +127,13 @@ func (s *street) race(ctx context.Context, set string, node int, j *journal) (ol
 
 func (s *street) raceImports(ctx context.Context, set string, j *journal) error {
 	rival, node := s.providers[rand.N(len(s.providers))], rand.N(len(s.providers[0].Nodes))
-	imports, done := make([]check.Import, 3), make(chan struct{})
+	imports, done := make([]check.Import, 0, 3), make(chan struct{})
 	go func() {
 		defer close(done)
-		if imports[0] = s.importInto(ctx, set, node, 0, j, func() {}); imports[0].Status == http.StatusOK {
-			imports[1], imports[2] = s.race(ctx, set, node, j)
+		first, edition := s.importInto(ctx, set, node, check.Import{Edition: s.edition(0)}, j, func() {})
+		if imports = append(imports, first); first.Status == http.StatusOK {
+			older, newer := s.race(ctx, set, edition, node, j)
+			imports = append(imports, older, newer)
 		}
 	}()
 	var looks []check.Look
@@ -134,9 +152,14 @@ func (s *street) raceImports(ctx context.Context, set string, j *journal) error 
 	if broken := check.JudgeEditions(imports, looks); broken != nil {
 		return fmt.Errorf("%s: %s", broken.Rule, broken.Message)
 	}
-	refused := func(m check.Import) bool { return m.Status == http.StatusPreconditionFailed }
-	if refused(imports[0]) || refused(imports[1]) && refused(imports[2]) {
-		return fmt.Errorf("imports got 412 with no newer change: they got %d, %d and %d", imports[0].Status, imports[1].Status, imports[2].Status)
+	refused := func(m check.Import) bool {
+		return m.Status == http.StatusPreconditionFailed || m.Status == http.StatusPreconditionRequired
+	}
+	switch {
+	case refused(imports[0]):
+		return fmt.Errorf("the first import got %d", imports[0].Status)
+	case len(imports) > 1 && refused(imports[1]) && refused(imports[2]):
+		return fmt.Errorf("two imports named the edition in force, and got %d and %d", imports[1].Status, imports[2].Status)
 	}
 	return nil
 }

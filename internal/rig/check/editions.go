@@ -13,10 +13,12 @@ import (
 // Edition has the centre of each zone, by its name.
 type Edition map[string][2]float64
 
-// Import is one try of an import. No two of a set have the same edition.
+// Import is one try of an import, or of a lift if its edition is empty. No two of a set have the same edition.
 type Import struct {
 	Edition Edition
-	// It began between Sent and Begun. Begun is Done, unless its client is known to have had its basis earlier.
+	// Replaces is the name of the edition that it was sent to replace. Each import lifts a zone of any other.
+	Replaces string
+	// It began between Sent and Begun. Begun is Done, unless its request is known to have been made earlier.
 	Sent, Begun, Done time.Time
 	// Status is 0 if there was no answer.
 	Status    int
@@ -25,6 +27,17 @@ type Import struct {
 
 func (m *Import) mayHaveLanded() bool {
 	return m.Status == 0 || m.Status == http.StatusOK || m.Status >= http.StatusInternalServerError && m.Status != http.StatusServiceUnavailable
+}
+
+// outlasts reports whether other's edition can no longer be in force once m has landed.
+func (m *Import) outlasts(other *Import) bool {
+	switch {
+	case m.Sent.After(other.Begun):
+		return true
+	case len(m.Edition) == 0: // After a lift, any import only adds.
+		return false
+	}
+	return m.Replaces != "" && m.Replaces == other.Replaces && !maps.Equal(m.Edition, other.Edition)
 }
 
 // Look is what one query showed of a set.
@@ -46,8 +59,11 @@ func JudgeEditions(imports []Import, looks []Look) *Violation {
 				return &Violation{Phantom, fmt.Sprintf("a query showed %v, whose import got %d", look.Edition, shown.Status)}
 			}
 		}
+		if at := slices.IndexFunc(imports, func(m Import) bool { return len(m.Edition) == 0 && m.mayHaveLanded() }); at >= 0 && len(look.Edition) == 0 {
+			shown = &imports[at]
+		}
 		for _, newer := range imports {
-			if settled := newer.Certified && newer.Done.Before(look.Sent); settled && newer.Sent.After(shown.Begun) {
+			if settled := newer.Certified && newer.Done.Before(look.Sent); settled && newer.outlasts(shown) {
 				return &Violation{Fresh, fmt.Sprintf("a query showed %v, after the newer %v was acknowledged", look.Edition, newer.Edition)}
 			}
 		}

@@ -37,3 +37,13 @@ func TestEditionsAreWholeAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoThatReplaceOneEditionNeitherUndoesTheOther(t *testing.T) {
+	s := func(second int64) time.Time { return time.Unix(second, 0) }
+	winner := Import{Edition: Edition{"a": {1}}, Replaces: "7", Sent: s(1), Begun: s(2), Done: s(4), Status: 200, Certified: true}
+	for name, edition := range map[string]Edition{"an import": {"b": {2}}, "a lift": nil} {
+		imports := []Import{winner, {Edition: edition, Replaces: "7", Sent: s(2), Begun: s(3), Done: s(8)}}
+		require.Nil(t, JudgeEditions(imports, []Look{{winner.Edition, s(9), s(10)}}), name)
+		require.NotNil(t, JudgeEditions(imports, []Look{{edition, s(9), s(10)}}), name)
+	}
+}

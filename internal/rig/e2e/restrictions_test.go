@@ -92,9 +92,12 @@ func TestAnAuthorityAtWork(t *testing.T) {
 	}
 
 	// Every zone moves to its neighbour's place, and the importing node dies as soon as that shows.
+	refused(t, "no edition is named; this would change or lift 400", load(1)...)
+	inForce := decoded[client.Imported](t, append(load(1), "--dry-run")...).Edition
+	options := client.ImportOptions{GroundElevationM: []float64{400, 420}, Replaces: inForce}
 	importer, stopped := oneTry(t, home, issued.Token), make(chan error)
 	go func() {
-		stopped <- errOf(importer.ImportGeozones(patient(t), "land", []byte(geozonesOver(zones, 1)), client.ImportOptions{GroundElevationM: []float64{400, 420}}))
+		stopped <- errOf(importer.ImportGeozones(patient(t), "land", []byte(geozonesOver(zones, 1)), options))
 	}()
 	for len(blockers(plan(1))) == 1 && len(blockers(plan(zones))) == 0 {
 		time.Sleep(time.Millisecond)
@@ -110,10 +113,12 @@ func TestAnAuthorityAtWork(t *testing.T) {
 	}
 	require.NoError(t, home.Start())
 	eventually(t, "the import is finished", func() error {
-		return errOf(importer.ImportGeozones(patient(t), "land", []byte(geozonesOver(zones, 1)), client.ImportOptions{GroundElevationM: []float64{400, 420}}))
+		return errOf(importer.ImportGeozones(patient(t), "land", []byte(geozonesOver(zones, 1)), options))
 	})
 	require.Equal(t, []int{0, 1, 1}, []int{len(blockers(plan(0))), len(blockers(plan(1))), len(blockers(plan(zones)))})
-	require.Contains(t, airpact(t, authority("lift", "--set", "land")...), "400 lifted")
+	refused(t, "the edition that is named is not in force", authority("lift", "--set", "land", "--if-match", inForce)...)
+	_, inForce, _ = strings.Cut(airpact(t, authority("lift", "--set", "land", "--dry-run")...), "--if-match ")
+	require.Contains(t, airpact(t, authority("lift", "--set", "land", "--if-match", strings.TrimSpace(inForce))...), "400 lifted")
 	require.Empty(t, blockers(plan(1)))
 }
 
@@ -171,6 +176,7 @@ func BenchmarkImport(b *testing.B) {
 	}
 	idle := func() error { time.Sleep(2 * time.Second); return nil }
 	during("no zones", idle)
+	last := new(client.Imported)
 	for _, zones := range []int{10, 1000, 10_000} {
 		set := fmt.Sprint(zones)
 		for edition, step := range []struct {
@@ -179,10 +185,13 @@ func BenchmarkImport(b *testing.B) {
 		}{{"new", 0}, {"the same", 0}, {"1% changed", (zones + 99) / 100}, {"all changed", zones}} {
 			file := country(zones, step.changed, edition)
 			during(fmt.Sprintf("%d zones, %.1f MB, %s", zones, float64(len(file))/1e6, step.name), func() error {
-				return errOf(authority.ImportGeozones(b.Context(), set, file, client.ImportOptions{}))
+				last, err = authority.ImportGeozones(b.Context(), set, file, client.ImportOptions{Replaces: last.Edition})
+				return err
 			})
 		}
 	}
 	during("all zones in force", idle)
-	during("lifting 10000", func() error { return errOf(authority.LiftGeozones(b.Context(), "10000")) })
+	during("lifting 10000", func() error {
+		return errOf(authority.LiftGeozones(b.Context(), "10000", client.ImportOptions{Replaces: last.Edition}))
+	})
 }

@@ -99,6 +99,8 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
 	case f.IfMatch != old.Token && f.IfMatch != anyToken:
 		return wrongToken()
+	case f.Notice.zone() == "": // An admission or a renewal names its zone.
+		return s.checkByHand(f.party, old, f.IfMatch, f.Basis)
 	}
 	return nil
 }

@@ -118,6 +118,9 @@ func (c *Close) prepare(_ *state, party string) step {
 		case c.IfMatch != Token{} && c.IfMatch != e.Token:
 			return wrongToken()
 		}
+		if v := s.checkByHand(party, e, c.IfMatch, c.Basis); v != nil {
+			return v
+		}
 		if c.Import == (Import{}) {
 			s.liftCopiesOf(e)
 		}

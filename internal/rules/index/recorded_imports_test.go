@@ -25,8 +25,7 @@ func TestAStandInOf280435fStaysUntilASwitchLiftsIt(t *testing.T) {
 	for _, standIn := range standIns {
 		require.Equal(t, "land", x.Get(standIn).Set())
 	}
-	began := x.Beginning(0)
-	next := &index.Switch{Authority: "fire", Set: "land", Lifts: standIns, Since: began, Began: began, Follows: x.LastChange("fire", "land").Seq, Basis: x.Seq()}
+	next := &index.Switch{Authority: "fire", Set: "land", Lifts: standIns, Follows: x.SetEdition("fire", "land").Until, Basis: x.Seq()}
 	require.Equal(t, "done", outcomeOf(whole, "a", index.Encode(next)))
 	require.Zero(t, x.Usage("a").Entries)
 	requireRestores(t, r, whole)

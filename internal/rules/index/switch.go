@@ -31,9 +31,7 @@ type Switch struct {
 	// Zones is how many of the sheaf's it takes. One that replaces a restriction keeps its admissions, unless it is in Strangers.
 	Zones            int
 	Lifts, Strangers []ID
-	// The import began no earlier than Since, and no later than Began. The verdict is WrongToken unless the set's last change YieldsTo it.
-	Since, Began Beginning
-	// Follows is the Seq of the last change of the set that the edition was compared with. After any other, the verdict is Behind.
+	// Follows names the SetEdition that the file was compared with. If the set has another, the verdict is Behind.
 	Follows uint64
 	// Sender is an id that stands for the set and the operator. The command is Superseded by a verdict on Sender
 	// since Basis. It leaves no such verdict itself, since editions have an order of their own.
@@ -41,6 +39,9 @@ type Switch struct {
 	Basis  uint64
 	// Abandons only drops the sheaf.
 	Abandons bool
+
+	// readDates count only in version 4: see editions_sets.go.
+	readDates *importDates
 }
 
 // ZoneChange is what a Switch did to one restriction.
@@ -60,8 +61,7 @@ func (c *Switch) fields(k *codec) {
 	number(k, &c.Zones)
 	list(k, &c.Lifts, MaxLifts, func(id *ID) { k.array(id[:]) })
 	list(k, &c.Strangers, MaxSheafZones, func(id *ID) { k.array(id[:]) })
-	c.Since.fields(k)
-	c.Began.fields(k)
+	c.dateFields(k)
 	number(k, &c.Follows)
 	k.array(c.Sender[:])
 	number(k, &c.Basis)
@@ -133,13 +133,13 @@ func (c *Switch) admit(s *state, party string) *Verdict {
 	if v := s.checkAuthority(party, c.Authority); v != nil {
 		return v
 	}
-	switch last := s.sets[c.Authority].last(ImportedID(c.Authority, c.Set)); {
-	case !last.YieldsTo(c.Since, s.present()):
+	switch {
+	case c.beganTooEarly(s):
 		return because(WrongToken, "the set has been changed since this import began")
 	case !s.fence.clear(scoped(party, c.Sender), c.Basis):
 		return because(Superseded, "a later attempt has been answered, or this one is too old: build it again")
-	case last.Seq != c.Follows:
-		return because(Behind, "an older import has finished meanwhile: compare the edition again")
+	case !s.editionOfSet(c.Authority, c.Set, s.seq-1).Is(c.Follows):
+		return because(Behind, "the set has changed meanwhile: compare the file again")
 	}
 	return nil
 }
@@ -252,7 +252,10 @@ func (e *edit) apply() *Verdict {
 		s.close(r, Cancelled)
 		note(r.entry, nil, r.entry)
 	}
-	s.changeSet(e.Authority, e.Set, e.Began)
+	if s.version() >= 5 {
+		s.fence.pass(importsInto(e.account.id, e.Authority, e.Set), s.seq, s.seq, s.runTime())
+	}
+	s.changeSet(e.Authority, e.Set, e.dates().began)
 	return v
 }
 

@@ -17,10 +17,9 @@ func zoneIDOf(n int) ID { return BrandOf("a").On(ImportedID("fire", fmt.Sprint("
 
 // staging stages a zone of the set "land" for each plan, and returns the command that switches to them.
 func (p pool) staging(plans ...*geo.Plan) *Switch {
-	began := p.Beginning(0)
 	c := &Switch{
 		Authority: "fire", Set: "land", Sheaf: p.NewSheaf(idOf(p.Seq())), Zones: len(plans),
-		Since: began, Began: began, Follows: p.LastChange("fire", "land").Seq,
+		Follows: p.SetEdition("fire", "land").Until,
 	}
 	for n, plan := range plans {
 		p.must(Done, "a", &Stage{Sheaf: c.Sheaf, Number: n, Authority: "fire", ID: zoneIDOf(n), Notice: &Notice{Zone: fmt.Sprint("land/", n)}, Plan: plan})
@@ -66,7 +65,7 @@ func TestASheafClosesNothingUntilItsSwitch(t *testing.T) {
 	p.reload()
 	require.NoError(t, p.Verify())
 	p.must(Refused, "b", flight("f", disc(100, 1000, 10, 0, hour)))
-	p.must(WrongToken, "a", c)
+	p.must(Behind, "a", c)
 	require.Zero(t, p.state.Load().sheaves.Len())
 }
 
@@ -80,7 +79,6 @@ func TestASwitchThatIsRefusedChangesNothing(t *testing.T) {
 		"an id twice":       {Invalid, func(_ pool, c *Switch) { c.Lifts = []ID{zoneIDOf(0)} }},
 		"a rival's flight":  {Forbidden, func(_ pool, c *Switch) { c.Lifts = []ID{idOf("rival")} }},
 		"compared earlier":  {Behind, func(_ pool, c *Switch) { c.Follows = 0 }},
-		"begun earlier":     {WrongToken, func(_ pool, c *Switch) { c.Since.Seq = 1 }},
 		"abandoned":         {Gone, func(_ pool, c *Switch) { c.Abandons = true }},
 		"lapsed": {Invalid, func(p pool, c *Switch) {
 			p.run(sheafLife + 2*second)
@@ -158,23 +156,6 @@ func TestNoReadSeesHalfOfASwitch(t *testing.T) {
 	}
 	over.Store(true)
 	readers.Wait()
-}
-
-func TestASetThatIsForgottenStillRefusesAnOlderEdition(t *testing.T) {
-	p := newPool(t)
-	older := p.Beginning(0)
-	p.must(Done, "a", p.staging(cells(1, 0)...))
-	for n := range maxSets {
-		c := p.staging()
-		c.Set = fmt.Sprint("other", n)
-		c.Follows = p.LastChange("fire", c.Set).Seq
-		p.must(Done, "a", c)
-	}
-	p.reload()
-	c := p.staging()
-	c.Since = older
-	p.must(WrongToken, "a", c)
-	p.must(Done, "a", p.staging())
 }
 
 func TestAnEarlierFormatHasNoSheaves(t *testing.T) {

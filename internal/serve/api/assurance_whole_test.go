@@ -16,7 +16,7 @@ func TestImportsAndTermsGiveTheirTier(t *testing.T) {
 		terms, err := n.owner.PutTerms(t.Context(), []client.Closure{{BelowPriority: 1 + i}})
 		require.NoError(t, err)
 		require.Equal(t, want, terms.Assurance)
-		done, err := n.owner.ImportGeozones(t.Context(), "land", zonesOver(i), client.ImportOptions{})
+		done, err := n.owner.ImportGeozones(t.Context(), "land", zonesOver(i), n.inForce())
 		require.NoError(t, err)
 		require.Equal(t, want, done.Assurance)
 		pool.Weaken()

@@ -51,8 +51,8 @@ func (s *Server) routes() map[string]Route {
 		"PUT /v1/restrictions/{id}/admits/{reservation}":    {Serve: withAssurance(withUUID(s.setAdmission)), Fence: withUUID(s.fenceEntry), Class: Urgent, Query: demanding},
 		"DELETE /v1/restrictions/{id}/admits/{reservation}": {Serve: withAssurance(withUUID(s.setAdmission)), Class: Urgent, Query: demanding},
 
-		"PUT /v1/geozones/{id}":    {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
-		"DELETE /v1/geozones/{id}": {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run"}},
+		"PUT /v1/geozones/{id}":    {Serve: importer, Fence: s.fenceImports, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
+		"DELETE /v1/geozones/{id}": {Serve: importer, Fence: s.fenceImports, Class: Write, Lasting: true, Query: []string{"dry_run"}},
 
 		"POST /v1/history":                   {Serve: s.readHistory, Query: page, WithoutPool: true},
 		"GET /v1/flights/{id}/timeline":      {Serve: s.getTimeline, Query: page},

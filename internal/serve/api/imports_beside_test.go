@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -17,9 +19,28 @@ func closing(number int) client.RestrictionRequest {
 	return client.RestrictionRequest{Volumes: []client.Volume{pad(number)}}
 }
 
+// inForce names the present edition of "land".
+func (n *testNode) inForce() client.ImportOptions {
+	return client.ImportOptions{Replaces: fmt.Sprint(n.Index.SetEdition(n.Index.Charter().Authorities[0].ID, "land").Until)}
+}
+
+// replaceZones is importZones for the edition that is in force as it is called.
+func (n *testNode) replaceZones(pads ...int) try {
+	options := n.inForce()
+	return func(ctx context.Context, c *client.Client) error {
+		return errOf(c.ImportGeozones(ctx, "land", zonesOver(pads...), options))
+	}
+}
+
+func (n *testNode) tokenOf(t *testing.T, id string) string {
+	r, err := n.owner.Reservation(t.Context(), id)
+	require.NoError(t, err)
+	return r.Token
+}
+
 // imported imports zonesOver(pads...), and returns their restrictions' ids.
 func (n *testNode) imported(t *testing.T, pads ...int) (ids []string) {
-	done, err := n.owner.ImportGeozones(t.Context(), "land", zonesOver(pads...), client.ImportOptions{})
+	done, err := n.owner.ImportGeozones(t.Context(), "land", zonesOver(pads...), n.inForce())
 	require.NoError(t, err)
 	for _, zone := range done.Zones {
 		ids = append(ids, zone.Restriction)
@@ -35,19 +56,19 @@ func TestTheRepeatOfAnImportLeavesWhatWasChangedByHandSince(t *testing.T) {
 	t.Parallel()
 	near, caller, link := deafClient(t)
 	ctx, zones := t.Context(), near.imported(t, 0, 1, 2)
-	require.NoError(t, errOf(near.owner.PutRestriction(ctx, zones[2], "*", closing(8))))
+	require.NoError(t, errOf(near.owner.PutRestriction(ctx, zones[2], near.tokenOf(t, zones[2]), closing(8))))
 	var byHand []any
 	link.meanwhile = func() {
-		require.NoError(t, errOf(near.owner.PutRestriction(ctx, zones[0], "*", closing(7))))
-		require.NoError(t, near.owner.DeleteRestriction(ctx, zones[1]))
+		require.NoError(t, errOf(near.owner.PutRestriction(ctx, zones[0], near.tokenOf(t, zones[0]), closing(7))))
+		require.NoError(t, errOf(near.owner.LiftVersion(ctx, zones[1], near.tokenOf(t, zones[1]))))
 		byHand = near.held(t)
 		link.meanwhile = func() {} // The repeat's answer is lost too.
 	}
-	require.NoError(t, importZones(0, 3, 2)(ctx, caller))
+	require.NoError(t, near.replaceZones(0, 3, 2)(ctx, caller))
 	require.Equal(t, byHand, near.held(t))
 	file(t, near.operator, "before", plan(pad(8)))
 
-	require.NoError(t, importZones(0, 3, 2)(ctx, caller))
+	require.NoError(t, near.replaceZones(0, 3, 2)(ctx, caller))
 	file(t, near.operator, "later", plan(pad(7)))
 	failure(t, http.StatusConflict, errOf(near.operator.File(ctx, "f", plan(pad(3)))))
 }
@@ -95,8 +116,8 @@ func TestAZoneThatWasReplacedByHandIsLiftedWithItsSet(t *testing.T) {
 	t.Parallel()
 	n, ctx := serveOne(t), t.Context()
 	id := n.imported(t, 0)[0]
-	require.NoError(t, errOf(n.owner.PutRestriction(ctx, id, "*", closing(7))))
-	lifted, err := n.owner.LiftGeozones(ctx, "land")
+	require.NoError(t, errOf(n.owner.PutRestriction(ctx, id, n.tokenOf(t, id), closing(7))))
+	lifted, err := n.owner.LiftGeozones(ctx, "land", n.inForce())
 	require.NoError(t, err)
 	require.Equal(t, []client.ImportedZone{{Zone: "land/XXX/Z0", Restriction: id, Change: client.ZoneLifted}}, lifted.Zones)
 }

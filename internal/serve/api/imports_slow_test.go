@@ -64,7 +64,7 @@ func TestAFileOfZonesMayArriveSlowlyWithinItsLimits(t *testing.T) {
 	}
 }
 
-func TestAnImportBeginsWithATryThatFoundTheNodeBusy(t *testing.T) {
+func TestAnImportThatFoundTheNodeBusyLiftsNoNewerZone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
 		config := Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{Book: n.Book}), IndexLog: n.IndexLog, BookLog: n.BookLog}
@@ -94,6 +94,6 @@ func TestAnImportBeginsWithATryThatFoundTheNodeBusy(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		basis = "0"
 		require.Equal(t, http.StatusTooEarly, put(busy, "land", "older", bytes.NewReader(zonesOver(0))))
-		require.Equal(t, http.StatusPreconditionFailed, put(busy, "land", "older", bytes.NewReader(zonesOver(0))))
+		require.Equal(t, http.StatusPreconditionRequired, put(busy, "land", "older", bytes.NewReader(zonesOver(0))))
 	})
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"io"
 	"net/http"
 	"sync"
@@ -49,7 +48,7 @@ func TestAnImportWhoseCredentialEndsSaysTrulyThatItWasRefused(t *testing.T) {
 		require.NoError(t, n.owner.RevokeCredential(t.Context(), credential))
 		time.Sleep(renewInterval + time.Second/2)
 	})
-	err := importZones(1, 2)(t.Context(), ann)
+	err := n.replaceZones(1, 2)(t.Context(), ann)
 	require.Equal(t, http.StatusUnauthorized, client.StatusOf(err))
 	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.Equal(t, cursor, n.Index.Cursor())
@@ -67,23 +66,6 @@ func TestARefusedImportLeavesAColleaguesAlone(t *testing.T) {
 		}
 	})
 	require.NoError(t, importZones(0, 1)(t.Context(), near.owner))
-}
-
-func TestAnImportWithNoNameAndABasisOfZeroIsPlain(t *testing.T) {
-	t.Parallel()
-	n := serveOne(t)
-	for _, c := range []struct {
-		method, call string
-		status       int
-	}{{http.MethodPut, "", http.StatusOK}, {http.MethodDelete, "named", http.StatusTooEarly}, {http.MethodDelete, "", http.StatusOK}} {
-		r, err := http.NewRequestWithContext(t.Context(), c.method, n.web.URL+"/v1/geozones/land", bytes.NewReader(zonesOver(0)))
-		require.NoError(t, err)
-		r.Header = http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.BasisHeader: {"0"}, client.CallHeader: {c.call}}
-		answer, err := http.DefaultClient.Do(r)
-		require.NoError(t, err)
-		require.NoError(t, answer.Body.Close())
-		require.Equal(t, c.status, answer.StatusCode)
-	}
 }
 
 func TestOneAuthoritysSlowUploadHoldsUpNoOthers(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"testing"
@@ -26,6 +27,14 @@ func (basis statedAt) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestALateTryDoesNotLandAfterARefusalForALimit(t *testing.T) {
 	suspended := client.OperatorSettings{Suspended: true}
+	var imported *client.Imported
+	importSet := func(ctx context.Context, c *client.Client) (err error) {
+		imported, err = c.ImportGeozones(ctx, "land", zonesOver(0), client.ImportOptions{})
+		return err
+	}
+	liftSet := func(ctx context.Context, c *client.Client) error {
+		return errOf(c.LiftGeozones(ctx, "land", client.ImportOptions{Replaces: imported.Edition}))
+	}
 	for name, c := range map[string]struct {
 		before, refused try
 		limit           client.OperatorSettings
@@ -35,7 +44,7 @@ func TestALateTryDoesNotLandAfterARefusalForALimit(t *testing.T) {
 		"a restriction":  {subscribeAt(0), restrict, suspended},
 		"an admission":   {restrict, admit, suspended},
 		"an import":      {subscribeAt(0), importZones(0), suspended},
-		"a set's lift":   {importZones(0), send("DELETE", "/v1/geozones/land", nil), suspended},
+		"a set's lift":   {importSet, liftSet, suspended},
 		"a subscription": {send("PUT", "/v1/subscriptions/t", client.SubscriptionRequest{Area: pad(0).Area()}), subscribeAt(0), client.OperatorSettings{Limits: client.Limits{Subscriptions: 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {

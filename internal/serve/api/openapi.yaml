@@ -501,16 +501,16 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
       - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean}}
-      - name: Airpact-Waited
+      - name: If-Match
         in: header
-        description: The milliseconds since the call's first try. An import then counts from that try, even if no node heard it.
-        schema: {type: integer, minimum: 0, maximum: 4294967295}
+        description: The `edition` that this replaces, in quotes. A dry run gives it, and so does the last import. It is needed to change or lift any zone.
+        schema: {type: string}
     put:
       operationId: importGeozones
       summary: Make an ED-318 or ED-269 file the whole of a named set of zones (an authority's credential)
       description: |
         The file may have 64 MiB and 50,000 zones, and the answer may take more than 5 s. A file that cannot be read gets 400 and changes nothing.
-        An import is all or nothing. It gets 412, and changes nothing, if the set has had a newer change since it began.
+        An import is all or nothing. One that would change or lift a zone gets 428 if it names no edition, and 412 if that is not in force.
       parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
       requestBody:
         required: true
@@ -1191,8 +1191,9 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [zones]
+            required: [zones, edition]
             properties:
+              edition: {type: string, description: "The set's edition: the new one, or for a dry run the one in force."}
               assurance: {$ref: "#/components/schemas/Assurance"}
               zones:
                 type: array

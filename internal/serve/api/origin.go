@@ -104,13 +104,6 @@ func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
 func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 	conn, _ := c.Request.Context().Value(connKey{}).(net.Conn)
 	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
-	if waited := c.Request.Header[client.WaitedHeader]; len(waited) > 0 {
-		ms, err := strconv.ParseUint(waited[0], 10, 32)
-		if err != nil {
-			return origin, key, invalid(client.WaitedHeader, "must be the whole milliseconds since the call's first try")
-		}
-		origin.FirstTried = time.Now().Add(-silentFor(conn) - time.Duration(ms)*time.Millisecond)
-	}
 	switch {
 	case c.isKeyed():
 		key, err = parseKey(c.Request.Header.Get(client.KeyHeader))
@@ -138,15 +131,8 @@ func (c *Call) isKeyed() bool {
 }
 
 func (c *Call) statesBasis() bool {
-	switch stated := c.Request.Header[client.BasisHeader]; {
-	case len(stated) == 0:
-		return false
-	case c.route.Basisless:
-		return IsRelayed(c.Request.Context())
-	case c.route.ZeroIsPlain && stated[0] == "0":
-		return c.Request.Header.Get(client.CallHeader) != ""
-	}
-	return true
+	stated := len(c.Request.Header[client.BasisHeader]) > 0
+	return stated && (!c.route.Basisless || IsRelayed(c.Request.Context()))
 }
 
 // keyOfParts reads the three headers of a client that keeps a basis from one call to the next.

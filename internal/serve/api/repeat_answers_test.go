@@ -29,8 +29,8 @@ func TestTheRepeatOfAnImportListsWhatItsCallChanged(t *testing.T) {
 	near, caller, link = deafClient(t)
 	require.NoError(t, importZones(0)(t.Context(), near.owner))
 	link.meanwhile = func() {}
-	require.Equal(t, []string{client.ZoneLifted}, changes(caller.LiftGeozones(t.Context(), "land")))
-	require.Empty(t, changes(caller.LiftGeozones(t.Context(), "land")), "that is another call")
+	require.Equal(t, []string{client.ZoneLifted}, changes(caller.LiftGeozones(t.Context(), "land", near.inForce())))
+	require.Empty(t, changes(caller.LiftGeozones(t.Context(), "land", near.inForce())), "that is another call")
 }
 
 func TestAnEarlierClientsSuspensionKeepsTheLimitsThatItDoesNotKnow(t *testing.T) {
@@ -75,13 +75,13 @@ func TestARefusedRepeatEndsOnlyItsOwnOperatorsImport(t *testing.T) {
 		failure(t, http.StatusForbidden, importZones(5)(t.Context(), bob))
 	}
 	near.duringImport(refuseBob)
-	require.NoError(t, importZones(0, 1)(t.Context(), near.owner))
+	require.NoError(t, near.replaceZones(0, 1)(t.Context(), near.owner))
 
 	require.NoError(t, errOf(near.owner.SetOperator(t.Context(), "bob", client.OperatorSettings{})))
 	firstTry, _ := near.official(t, "bob")
 	near.duringImport(refuseBob)
 	cursor := near.Index.Cursor()
-	failure(t, http.StatusForbidden, importZones(5, 6, 7)(t.Context(), firstTry))
+	failure(t, http.StatusForbidden, near.replaceZones(5, 6, 7)(t.Context(), firstTry))
 	require.Equal(t, cursor, near.Index.Cursor())
 }
 

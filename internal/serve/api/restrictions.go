@@ -104,7 +104,7 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		work, err := s.desk.BeginImport(ctx, c.Caller, c.id())
+		work, err := s.desk.BeginImport(ctx, c.Caller, c.id(), c.ifMatch())
 		if err != nil {
 			return err
 		}

@@ -109,7 +109,7 @@ func blinksBetween(t *testing.T, editions ...[]byte) []geo.LngLat {
 	gaps := &gapFinder{covering: map[geo.LngLat]int{}, index: n.Index, openedAt: map[geo.LngLat]uint64{}}
 	n.Index.Observe(gaps)
 	for _, edition := range editions {
-		require.NoError(t, errOf(n.owner.ImportGeozones(t.Context(), "land", edition, client.ImportOptions{})))
+		require.NoError(t, errOf(n.owner.ImportGeozones(t.Context(), "land", edition, n.inForce())))
 	}
 	gaps.mu.Lock()
 	defer gaps.mu.Unlock()
@@ -160,7 +160,7 @@ func TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap(t *testing.T) {
 	}
 	require.Equal(t, before, n.Index.Cursor())
 
-	changes, second := load("land", next, client.ImportOptions{})
+	changes, second := load("land", next, n.inForce())
 	require.Equal(t, want, changes)
 	require.Equal(t, first.Zones[1].Restriction, second.Zones[1].Restriction)
 	gaps.mu.Lock()
@@ -168,7 +168,7 @@ func TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap(t *testing.T) {
 	gaps.mu.Unlock()
 	require.Empty(t, file(t, n.operator, "guest", plan(pad(2))).Flags, "a zone keeps those that it admits")
 
-	lifted, err := n.owner.LiftGeozones(ctx, "land")
+	lifted, err := n.owner.LiftGeozones(ctx, "land", client.ImportOptions{Replaces: second.Edition})
 	require.NoError(t, err)
 	require.Len(t, lifted.Zones, 4)
 	require.EqualValues(t, 2, n.Index.Usage("alpha").Entries, "the other set and the flight stay")

@@ -142,8 +142,6 @@ type Route struct {
 	// Class is Read only for a route that changes nothing, which read-only credentials may call.
 	// Only a route of another class can propose a command.
 	Class Class
-	// ZeroIsPlain takes a basis of 0 in a call with no name as no basis. Clients of v0.4.0 send that, and do not try again.
-	ZeroIsPlain bool
 	// Fence is set on a write that an operator's limits or its suspension can refuse. It ends earlier tries of the request.
 	Fence Handler
 	// Basisless marks a write whose protocol has no header for a basis. Only a node that relays it states one.
