@@ -42,3 +42,9 @@ Running every job on a machine that was already full found these sooner than qui
 | Twins while seats move | A real crash. A seat that a peer had called by its present id copied its answer without end | It makes no copy under the same id |
 
 The long simulation no longer ended within 28 minutes on that full machine, so a job now has an hour. The witnesses' long models take over ten minutes, and no job runs them.
+
+## A readiness that was asked for once
+
+`TestCommandsAndRenewalsUnderAPrivateAuthority` failed once, at a load of about 100 on 32 cores. A mirror's `/readyz` gave 503, a second after it had been ready. The test kept no reason, and its nodes were killed before they logged one.
+
+By hand, pausing the seat of such a pool for 150 ms gave the same answer on 89deb96: "this node is not ready: a leader". Pauses of 50 and 100 ms did not. That a starved seat caused the failure is an inference. The answer is then true, so the test was wrong to demand readiness at one instant. It now waits for it, and still fails at once on any other status.

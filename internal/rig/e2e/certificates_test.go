@@ -136,10 +136,16 @@ func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
 	balancer := &http.Client{Transport: &http.Transport{TLSClientConfig: memberOf(t, dir).TLS(), DisableKeepAlives: true}}
 	check, err := http.NewRequestWithContext(patient(t), http.MethodOptions, n.URL+"/readyz", nil)
 	require.NoError(t, err)
-	answer, err := balancer.Do(check)
-	require.NoError(t, err)
-	require.NoError(t, answer.Body.Close())
-	require.Equal(t, http.StatusOK, answer.StatusCode)
+	eventually(t, "the node tells its balancer that it is ready", func() error {
+		answer, err := balancer.Do(check)
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		if answer.StatusCode == http.StatusServiceUnavailable {
+			return errors.New(answer.Status)
+		}
+		require.Equal(t, http.StatusOK, answer.StatusCode)
+		return nil
+	})
 
 	// A folder that knows no authority: commands fail and change nothing, until they are given it.
 	m, err := pool.OpenMember(dir)
