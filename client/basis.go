@@ -39,6 +39,8 @@ type tries struct {
 	// began is what the body was made with, and unknown is set for the SameCall.
 	began   moment
 	unknown bool
+	// bulk is set if the request is a part of a call to ReportPositions.
+	bulk bulk
 	// ended, which the SameCall shares with its context, is set once it has had a final answer.
 	ended *atomic.Bool
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".

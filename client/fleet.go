@@ -1,13 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // MaxReports is the most reports in one request. ReportPositions takes any number.
@@ -39,27 +41,67 @@ type ReportResults struct {
 // ReportPositions reports many drones at once, and returns a result for each report, in their order.
 // A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
 func (c *Client) ReportPositions(ctx context.Context, reports []Report) ([]ReportResult, error) {
-	reports, now := slices.Clone(reports), time.Now()
+	whole := bulkOf(ctx, reports)
+	reports = slices.Clone(reports)
 	results, numbers := make([]ReportResult, len(reports)), make([]int, len(reports))
 	for i := range reports {
 		if numbers[i] = i; reports[i].Time.IsZero() {
-			reports[i].Time = now
+			reports[i].Time = whole.dated
 		}
 	}
-	var requests errgroup.Group
-	for part := range slices.Chunk(numbers, MaxReports) {
-		requests.Go(func() error {
-			again, err := c.reportRound(ctx, reports, results, part)
+	parts := slices.Collect(slices.Chunk(numbers, MaxReports))
+	errs := make([]error, len(parts))
+	var requests sync.WaitGroup
+	for n, part := range parts {
+		requests.Go(func() {
+			var again []int
+			again, errs[n] = c.reportRound(ctx, reports, results, part)
 			for round := 1; round < reportRounds && len(again) > 0; round++ {
 				again, _ = c.reportRound(ctx, reports, results, again) // If it fails, each keeps its last result.
 			}
-			return err
 		})
 	}
-	if err := requests.Wait(); err != nil {
+	requests.Wait()
+	if err := whole.failure(errs); err != nil {
 		return nil, err
 	}
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.bulk == whole {
+		earlier.noteEnded()
+	}
 	return results, nil
+}
+
+// bulk is what the requests of one call to ReportPositions share.
+type bulk struct {
+	// undated is a hash of the reports that have no time, and dated is the time that they get.
+	undated uint64
+	dated   time.Time
+}
+
+// bulkOf gives the SameCall the first one's time, so that its old positions cannot pass for newer ones.
+func bulkOf(ctx context.Context, reports []Report) bulk {
+	undated := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return !r.Time.IsZero() })
+	text, _ := encodeJSON(undated) // What cannot be encoded fails when it is sent.
+	b := bulk{maphash.Bytes(bodySeed, text), time.Now()}
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.bulk.undated == b.undated && !earlier.ended.Load() {
+		return earlier.bulk
+	}
+	return b
+}
+
+// failure returns the call's error, given each request's. Once any request may have been taken, the call's outcome is unknown.
+func (b bulk) failure(errs []error) error {
+	for _, err := range errs {
+		if u, ok := errors.AsType[*unsettled](err); ok {
+			u.tries.bulk = b
+			return err
+		}
+	}
+	err := cmp.Or(errs...)
+	if err != nil && slices.Contains(errs, nil) {
+		return &unsettled{fmt.Errorf("%w: %w", ErrOutcomeUnknown, err), &tries{bulk: b}}
+	}
+	return err
 }
 
 // reportRound sends the reports with the given numbers, sets their results, and returns those that are worth sending again.

@@ -13,11 +13,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-const (
-	second = int64(1e6)
-	// maxReportAge is how far a report's time may be behind the pool's.
-	maxReportAge = 60 * second
-)
+const second = int64(1e6)
 
 // Position is where a drone was.
 type Position struct {
@@ -54,8 +50,8 @@ func (at Position) check(now, latest int64) error {
 		return invalid("altitude_m", "%d means that the height is not known, so the drone's last place stays blocked: send no report until it is", NoHeightM)
 	case at.AccuracyM.Value > index.NonconformingRadiusM:
 		return invalid("accuracy_m", "a fix that is worse than %d m says too little, so the drone's last place stays blocked", index.NonconformingRadiusM)
-	case at.Time < now-maxReportAge || at.Time > latest+index.ReportLead:
-		return invalid("time", "must be at most %d seconds old and %d ahead; check the clock that dated the report", maxReportAge/second, index.ReportLead/second)
+	case at.Time < now-index.MaxReportAge || at.Time > latest+index.ReportLead:
+		return invalid("time", "must be at most %d seconds old and %d ahead; check the clock that dated the report", index.MaxReportAge/second, index.ReportLead/second)
 	}
 	return nil
 }
@@ -69,7 +65,7 @@ type positions struct {
 
 // notePosition takes in a report, unless it has a later one whose date can be true.
 func (p *Provider) notePosition(id index.ID, at Position) {
-	s, latest := &p.positions, max(p.now(), p.index.Latest())+index.MaxForesight
+	s, latest := &p.positions, max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro())+index.MaxForesight
 	s.mu.Lock()
 	if was := s.reports[id]; at.Time >= was.Time || was.Time > latest {
 		s.reports[id] = at
@@ -160,7 +156,7 @@ func (p *Provider) receivePosition(from, provider string, message []byte) {
 		return
 	}
 	// Its sender's clock may differ from this node's.
-	if m.Report.check(m.Report.Time, max(p.now(), p.index.Latest())+index.MaxForesight) != nil {
+	if m.Report.check(m.Report.Time, max(p.now(), p.index.LatestPossible())+index.MaxForesight) != nil {
 		return
 	}
 	_, sender := p.index.Charter().Node(from)

@@ -170,10 +170,20 @@ func (w *worker) liesInPlan(f *flight, r *report) contact {
 	switch {
 	case met[unsure] || met[apart] == met[overlapping]:
 		return unsure
-	case met[apart]:
-		return apart
+	case met[overlapping]:
+		return overlapping
+	case w.mayLieInReplacedPlan(f, r):
+		return unsure
 	}
-	return overlapping
+	return apart
+}
+
+// mayLieInReplacedPlan reports whether a plan that the flight can have had since a report's date holds the probe at that date.
+func (w *worker) mayLieInReplacedPlan(f *flight, r *report) bool {
+	then := span{r.Dated, r.Dated}
+	return slices.ContainsFunc(f.states, func(s *state) bool {
+		return !s.absent && s.possible(span{r.Dated, max(r.Dated, r.Sent)}) && w.holdsProbe(s, then) != apart
+	})
 }
 
 // mayHaveLost reports whether a moment had passed when a plan was made, so that the plan says nothing of it.

@@ -60,6 +60,11 @@ type Conduct struct {
 	// beginsAloft says that the plan was changed in the air, and that its first volume is no pad.
 	beginsAloft bool
 
+	// The rest came with pool version 5.
+	landing landing
+	// flown is what the plans before the last change held, for as long as a report can be from then. Otherwise it is nil.
+	flown *sketch
+
 	sightings
 }
 
@@ -78,12 +83,22 @@ func (c *Conduct) fields(k *codec) {
 	for _, set := range []*bool{&c.declared, &c.sticks, &c.brief, &c.beginsAloft} {
 		k.flag(set)
 	}
+	if k.gated >= 5 {
+		c.landing.fields(k)
+		k.sketch(&c.flown)
+	}
+}
+
+// forgetWhereabouts drops all that says where the drone was.
+func (c *Conduct) forgetWhereabouts() {
+	c.Places, c.landing, c.flown = nil, landing{}, nil
 }
 
 // WithoutPositions returns a copy of e that says nothing of where its drone was.
 func (e *Entry) WithoutPositions() *Entry {
 	bare := *e
-	bare.Places, bare.Seen, bare.Waiting, bare.Began, bare.Older = nil, nil, nil, nil, nil
+	bare.forgetWhereabouts()
+	bare.Seen, bare.Waiting, bare.Began, bare.Older = nil, nil, nil, nil
 	return &bare
 }
 
@@ -134,6 +149,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 		e.brief, e.alarmed = e.brief || e.State == Activated, s.seq
 		e = s.restated(e, max(e.State, Nonconforming))
 	case newest.doubted: // A jump lifts no alarm.
+	case s.version() >= 5 && e.Places.mayStrayAfter(newest.Dated):
 	case e.recoversBy(newest.Dated, e.until, s.soonestPossible()) && !s.hasDeclaredVolumes(e.ID):
 		e = s.restated(e, Activated)
 	}
@@ -153,6 +169,10 @@ func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
 			e = s.restated(e, Activated)
 		}
 	}
+	isDown := s.version() >= 5 && len(e.Places) == 0
+	if isDown && e.recoversOnGround(dated) && !s.hasDeclaredVolumes(e.ID) {
+		e = s.restated(e, Activated)
+	}
 	return s.follow(r, e, nil, byIndex)
 }
 
@@ -161,6 +181,9 @@ func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
+	if s.version() >= 5 {
+		e.flown = s.flownBefore(old)
+	}
 	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
 	e.beginsAloft = old.underWay(s.present()) && !wasPad
@@ -174,6 +197,9 @@ func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 	old, run := r.entry, s.runTime()
 	e.Places = e.Places.without(func(p *Place) bool { return p.lapses <= run })
+	if s.soonestPossible() > e.changedAt+MaxReportAge+ClockLead {
+		e.flown = nil
+	}
 	if why.declares() {
 		e.declared, e.sticks, e.declaredAt, e.declaredUntil = true, e.State == Contingent, s.latestPossible(), run+HazardLife
 	}

@@ -25,8 +25,8 @@ type seats struct {
 	started map[string]int64
 }
 
-func newSeats(t *testing.T) *seats {
-	s := &seats{pool: emptyPool(t), truth: t0, offset: map[string]int64{}, down: map[string]bool{}, started: map[string]int64{}}
+func newSeats(t *testing.T, edits ...func(*charter.Charter)) *seats {
+	s := &seats{pool: emptyPool(t, edits...), truth: t0, offset: map[string]int64{}, down: map[string]bool{}, started: map[string]int64{}}
 	for _, party := range parties {
 		s.start(party)
 	}

@@ -160,7 +160,7 @@ func (p pool) tick(sinceT0 int64) {
 
 // send applies c, through its encoding, exactly as it is.
 func (p pool) send(party string, c Command) *Verdict {
-	return p.Apply(party, p.Prepare(party, Encode(c))).(*Verdict)
+	return p.Apply(party, p.Prepare(party, p.Encode(c))).(*Verdict)
 }
 
 // fresh sets c's Basis to the present.

@@ -123,14 +123,7 @@ func (p *Place) fields(k *codec) {
 	k.flag(&p.doubted)
 	number(k, &p.begins)
 	number(k, &p.lapses)
-	if k.hashing {
-		k.array(p.digest[:])
-		return
-	}
-	k.plan(&p.Space)
-	if k.reading && k.err == nil {
-		p.digest = weigh(p.Space).digest
-	}
+	k.digested(&p.Space, &p.digest)
 }
 
 // placeOver returns a place that has only its space, or nil if the volumes make no plan.
@@ -197,18 +190,35 @@ func (ps Places) misdated(latest int64) bool {
 	return slices.ContainsFunc(ps, func(p *Place) bool { return p.Dated > latest })
 }
 
-// redated mends the dates that a wrong clock gave. Such a place then stands for every true report so far, of which none is
-// dated after latest. So later ones free it. It counts as made at a time that has passed, so that the next report is the newest.
-func (ps Places) redated(made, latest int64) Places {
-	if !ps.misdated(latest) {
+// redated mends the dates that a wrong clock gave.
+//
+// A site whose clock is an hour fast dates a report an hour ahead, and every true report would look older. So its place
+// counts as made at a time that has passed. But the same site may yet send its backlog, which must free nothing. So the
+// place keeps its Through until no provider's clock is so fast. It then stands for every true report so far, and later ones free it.
+func (s *state) redated(ps Places, made int64) Places {
+	latest := s.latestDate()
+	if s.version() < 5 {
+		return ps.redated4(made, latest)
+	}
+	if !slices.ContainsFunc(ps, func(p *Place) bool { return p.isAfter(latest) }) {
 		return ps
 	}
+	vouched := latest
+	for id := range s.rules.Load().members {
+		vouched = max(vouched, s.latestFor(id)+ClockLead+ReportLead)
+	}
 	return ps.edited(func(p *Place) {
+		if p.isAfter(vouched) {
+			p.Through = latest
+		}
 		if p.Dated > latest {
-			p.Dated, p.Through = made, latest
+			p.Dated = made
 		}
 	})
 }
+
+// isAfter reports whether the place's report was dated after a time.
+func (p *Place) isAfter(date int64) bool { return max(p.Dated, p.Through-longestStand) > date }
 
 // Newest returns the place of the latest report, or nil. Of two with one time, that further off the plan is the newer.
 func (ps Places) Newest() (newest *Place) {

@@ -46,7 +46,7 @@ func TestAJumpWithdrawsNoHazard(t *testing.T) {
 		p.tick(now)
 		p.reload()
 		p.hover(f, 1000)
-		couldFly := now >= 25*second
+		couldFly := now >= 20*second
 		require.Equal(t, couldFly, p.Get(f.ID).State == Activated, "after %d s", now/second)
 		require.Equal(t, !couldFly, p.guards(f, 5000, 1000), "after %d s", now/second)
 	}
@@ -133,7 +133,7 @@ func TestAReportGetsAPlaceIfTheOneThatStoodForItHasGone(t *testing.T) {
 
 func TestAReportFromJustBeforeAChangeIsJudgedAsOfThePlansStart(t *testing.T) {
 	p := newPool(t)
-	f := p.fly("a", flight("f", pad(-minute, hour)))
+	f := p.fly("a", flight("f", disc(1100, 1000, 30, -minute, hour)))
 	p.must(Done, "a", flight("f", pad(second/2, hour)).over(f)) // It begins now, and the present trails.
 	require.Equal(t, inPlan, p.reportOf(f, 1000, 1000, 50, -8*second).Course)
 	p.must(Done, "a", flight("f", pad(minute, hour)).over(p.Get(f.ID)))

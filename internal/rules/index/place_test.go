@@ -28,12 +28,13 @@ func (p pool) lingering() *Entry {
 	return f
 }
 
-func TestADroneOnTheGroundTakesNoSkyAndNoWrite(t *testing.T) {
+func TestADroneOnTheGroundTakesNoSkyAndFewWrites(t *testing.T) {
 	p := newPool(t)
 	parked := p.fly("a", flight("parked", disc(1000, 1000, 400, 10*minute, hour)))
 	for _, altitudeM := range []float64{0, 60, -30} { // Nothing looks at its height.
-		require.False(t, p.report(parked, 1000, altitudeM, 0, true))
+		require.Equal(t, altitudeM == 0, p.report(parked, 1000, altitudeM, -longestStand, true), "only the first is logged")
 	}
+	require.False(t, p.report(parked, 1000, 0, 0, true))
 	f := p.fly("b", flight("ahead in the queue", pad(0, minute)))
 	p.must(Done, "b", flight("ahead in the queue", disc(1100, 1000, 30, 0, minute), pad(minute, 5*minute)).over(f))
 	require.Equal(t, Activated, p.Get(parked.ID).State)

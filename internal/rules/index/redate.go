@@ -24,7 +24,8 @@ func (s *state) redate(now int64) {
 			continue
 		}
 		e := *r.entry
-		e.Places = e.Places.redated(now, latest)
+		e.Places = s.redated(e.Places, now)
+		e.landing.dated = min(e.landing.dated, now)
 		e.StateSince, e.declaredAt, e.changedAt = min(e.StateSince, now), min(e.declaredAt, now), min(e.changedAt, now)
 		s.follow(r, &e, nil, byIndex)
 	}
@@ -39,7 +40,7 @@ func (e *Entry) isDatedAfter(now int64) bool {
 	case e.Source == FromStandard:
 		return e.State != Activated && e.StateSince > now
 	}
-	return max(e.StateSince, e.declaredAt, e.changedAt) > now
+	return max(e.StateSince, e.declaredAt, e.changedAt, e.landing.dated-ReportLead) > now
 }
 
 // coverIntent holds from now on the volumes that an intent had at the false date. It does so

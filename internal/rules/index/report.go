@@ -13,8 +13,8 @@ import (
 const (
 	// renewalLead is how long before a place is due it stops standing for reports: the time in which a rival is answered, one report and one write.
 	renewalLead = AnswerTime + 2*second
-	// A place stands for reports for so long if they give back, are off the plan, or are near it.
-	givingStand, offPlanStand, nearPlanStand = 7 * second, 5 * second, 2 * second
+	// givingStand is for how long a place stands for reports that give back.
+	givingStand = 7 * second
 	// nearPlanM is how far outside its plan a drone is still near it, if its position is good to nearErrorM.
 	nearPlanM, nearErrorM = 40, 15
 	// A drone that has gone this share of a hazard's radius, or so far up or down, is logged again. So a hazard that is drawn later still holds it.
@@ -49,7 +49,11 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	if !r.OnGround {
 		own = VolumeAt(e.Plan, r.Point, r.AltitudeM, when)
 	}
-	if own == 0 && !r.OnGround {
+	switch {
+	case own != 0, r.OnGround:
+	case e.wasInPlan(r):
+		c.Course, c.Fix, c.Until = inPlan, fixAt(r.Point, r.AltitudeM, 1), e.until
+	default:
 		c.judgeStray(e, r, when)
 	}
 	left := e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
@@ -62,22 +66,34 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	case e.Places.misdated(latest):
 		return c, true
 	case r.OnGround:
-		return c, len(left) < len(e.Places)
+		return c, len(left) < len(e.Places) || x.isNewsFromGround(e, c)
+	case e.landing.follows(c):
+		return c, false
 	}
 	c.Stands = x.standing(e, left, r, c)
 	return c, c.Stands == 0 || len(left) < len(e.Places)
 }
 
-// judgeStray chooses the place of a report from outside the plan.
+// isNewsFromGround reports whether a report from the ground must be logged although it frees no place.
+func (x *Index) isNewsFromGround(e *Entry, c *Sight) bool {
+	if x.PoolVersion() < 5 {
+		return false
+	}
+	recovers := len(e.Places) == 0 && e.recoversOnGround(c.Dated) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared)
+	return recovers || e.needsLanding(c)
+}
+
+// judgeStray chooses the place of a report from outside the plan. That stands for no later report. If it did,
+// a report from inside the plan that was made between the two could pass for the newest, and withdraw the hazard.
 func (c *Sight) judgeStray(e *Entry, r Report, when int64) {
-	c.Course, c.Through = offPlan, r.Time+offPlanStand
+	c.Course = offPlan
 	if pad := e.PadAt(r.Point, r.AltitudeM); pad != 0 {
 		c.Volumes, c.OnPad = []int{pad - 1}, true
 		return
 	}
 	c.Fix = fixAt(r.Point, r.AltitudeM, 1)
 	if r.ErrorM <= nearErrorM && comesNear(e.Plan, r, when) {
-		c.Course, c.Through = nearPlan, r.Time+nearPlanStand
+		c.Course = nearPlan
 	}
 }
 
@@ -136,7 +152,7 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 		return 0
 	case !stands(newest), newest.hasDrifted(r):
 		return 0
-	case c.Course.Astray() && e.State == Activated:
+	case c.Course.Astray():
 		return 0
 	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownSoonest.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):
 		return 0
@@ -153,11 +169,7 @@ func (p *Place) holds(plan *geo.Plan, r Report) bool {
 }
 
 func (p *Place) hasDrifted(r Report) bool {
-	radiusM := float64(NonconformingRadiusM)
-	if p.Course == nearPlan {
-		radiusM = nearRadiusM
-	}
-	return math.Abs(r.AltitudeM-float64(p.AltitudeM)) > driftHeightM || geo.DistanceM(p.Point(), r.Point) > driftShare*radiusM
+	return math.Abs(r.AltitudeM-float64(p.AltitudeM)) > driftHeightM || geo.DistanceM(p.Point(), r.Point) > driftShare*NonconformingRadiusM
 }
 
 // VolumeAt returns one more than the number of the volume that holds a valid position

@@ -31,7 +31,7 @@ type Sight struct {
 	Dated, Through int64
 	Course         Course
 	// Volumes are the numbers of those that make the place. In the plan, the first holds the position.
-	// Outside it, there is the pad that the position is in or under, if any.
+	// Outside it, there is the pad that the position is in or under, if any. A report from a plan that has been replaced has none.
 	Volumes []int
 	// OnPad says that they are a pad.
 	OnPad bool
@@ -108,9 +108,15 @@ func (c *Sight) prepare(s *state, party string) step {
 		if v := c.admit(s, party, proved, r.entry); v != nil {
 			return v
 		}
+		if c.Course != noCourse && r.entry.landing.follows(c) {
+			return &Verdict{Outcome: Done}
+		}
 		e := *r.entry
 		if c.Dated <= s.latestDate() {
-			e.Places = e.Places.redated(min(c.Dated, s.present())-1, s.latestDate())
+			e.Places = s.redated(e.Places, min(c.Dated, s.present())-1)
+		}
+		if c.Course == noCourse && s.version() >= 5 {
+			s.noteLanding(&e, c)
 		}
 		e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
 		switch {
@@ -118,7 +124,7 @@ func (c *Sight) prepare(s *state, party string) step {
 			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e, c.Dated)}
 		case c.isStoodFor(&e):
 			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, nil, byIndex)}
-		case space(r.entry) == nil:
+		case space(r.entry) == nil, c.isInReplacedPlan() && s.version() < 5:
 			return because(Invalid, "the place does not fit the plan")
 		}
 		var sh *shape
@@ -136,6 +142,8 @@ func (c *Sight) prepare(s *state, party string) step {
 		return &Verdict{Outcome: Done, Entry: s.followReport(r, &e, sh, c.Until)}
 	})
 }
+
+func (c *Sight) isInReplacedPlan() bool { return c.Course == inPlan && len(c.Volumes) == 0 }
 
 // latestDate is the latest that a true report can have, by the pool's clocks.
 func (s *state) latestDate() int64 { return s.latestPossible() + ClockLead + ReportLead }
@@ -190,13 +198,13 @@ func (c *Sight) space(p *geo.Plan) *Place {
 	}
 	at, altitudeM := c.Point(), float64(c.AltitudeM)
 	switch copied := mayCopy(p, c.Volumes); {
-	case c.Course == noCourse, c.Course == inPlan && len(volumes) == 0:
+	case c.Course == noCourse:
 		return nil
 	case c.Course == inPlan && copied:
 		return placeOver(volumes...)
 	case c.Course != inPlan && copied:
 		return placeOver(overPad(volumes[0], altitudeM))
-	case c.Course == nearPlan:
+	case c.Course == nearPlan, c.isInReplacedPlan():
 		floorM, ceilingM := max(altitudeM-nearHeightM, geo.MinAltitudeM), min(altitudeM+nearHeightM, geo.MaxAltitudeM)
 		return placeOver(geo.Volume{Center: at, RadiusM: nearRadiusM, FloorM: floorM, CeilingM: ceilingM})
 	}
@@ -226,7 +234,7 @@ func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	if p.doubted || len(e.Places) >= roomyPlaces {
 		p.Through = p.Dated
 	}
-	if c.Course != inPlan {
+	if c.Course != inPlan || c.isInReplacedPlan() {
 		return &p
 	}
 	p.since, p.due = geo.Always, geo.Forever

@@ -181,7 +181,8 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	s.inherit(e, old.entry)
 	change, kept := Change{Position: s.position().next(e, s.legacy.Load()), Old: old.entry, New: e}, e
 	if e.State.Closed() {
-		change.New, change.Closed, e.Places = nil, e, nil
+		change.New, change.Closed = nil, e
+		e.forgetWhereabouts()
 		if e.Kind != Reservation || e.Source != FromFlight || s.former.Load() && s.rules.Load().members[e.Owner] == nil {
 			kept = nil
 		}
