@@ -113,8 +113,8 @@ func (p *Provider) EndWithSecret(ctx context.Context, id index.ID, pass, secret 
 	}
 	e, err := p.admitPass(ctx, id, pass, index.Secret(raw))
 	if refusal, _ := errors.AsType[*Error](err); refusal != nil && refusal.Status == http.StatusGone &&
-		slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool { return hazard.EndHash == hash }) {
-		_, failed := p.order(ctx, replica.Urgent, closing) // The flight was cancelled in the air, and only its hazards are left.
+		slices.ContainsFunc(p.index.Remains(id), func(hazard *index.Entry) bool { return hazard.EndHash == hash }) {
+		_, failed := p.order(ctx, replica.Urgent, closing) // The flight was cancelled in the air, and only its hazards or its trail are left.
 		err = cmp.Or(failed, err)
 	}
 	if err != nil {

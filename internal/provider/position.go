@@ -28,6 +28,12 @@ type Position struct {
 	SpeedMS, TrackDeg, AccuracyM Measure
 }
 
+func (at Position) exact() index.Report {
+	return index.Report{
+		Point: at.Point, AltitudeM: at.AltitudeM, Time: at.Time, OnGround: at.OnGround, ErrorM: at.AccuracyM.Value, HeightErrorM: at.SurfaceErrorM,
+	}
+}
+
 // NoHeightM is the altitude by which a drone says that it does not know its height, as in ASTM F3411.
 const NoHeightM = -1000
 

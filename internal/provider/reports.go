@@ -87,7 +87,7 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 	}
 	e, err := p.admitPass(ctx, id, pass, index.Secret{})
 	if err != nil {
-		return Tracking{}, err
+		return Tracking{}, trailIfCancelled(ctx, p, id, r, err)
 	}
 	if answersFor(p.id, e) {
 		t, err := p.track(ctx, e, r)
@@ -186,14 +186,14 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Trackin
 		return Tracking{}, Explain(err)
 	}
 	if err := cmp.Or(p.checkReport(r), checkFlying(e)); err != nil {
-		return Tracking{}, err
+		return Tracking{}, trailIfCancelled(ctx, p, e.ID, r, err)
 	}
 	t, sight, needed, err := p.judgeReport(cmp.Or(p.index.Get(e.ID), e), r)
 	if err == nil && needed {
 		t, err = p.logReport(ctx, t, sight, r)
 	}
 	if err != nil {
-		return Tracking{}, err
+		return Tracking{}, trailIfCancelled(ctx, p, e.ID, r, err)
 	}
 	p.publishReport(t, r)
 	return t, nil
@@ -220,30 +220,27 @@ func (p *Provider) classOfReport(t Tracking) replica.Class {
 	return replica.Urgent
 }
 
+const jumpDoubt = "no drone can fly so far from its last report in that time, so that report's place stays blocked"
+
 // judgeReport returns a report's answer as far as that is known, the command that logs it, and whether that is needed.
 func (p *Provider) judgeReport(e *index.Entry, r report) (t Tracking, sight *index.Sight, needed bool, err error) {
 	if err := checkFlying(e); err != nil {
 		return t, nil, false, err
 	}
-	exact := index.Report{
-		Point: r.Point, AltitudeM: r.AltitudeM, Time: r.Time, OnGround: r.OnGround,
-		ErrorM: max(r.AccuracyM.Value, r.SurfaceErrorM), GivesBack: r.cuts != nil,
-	}
-	if r.cuts != nil {
+	exact := r.exact()
+	if exact.GivesBack = r.cuts != nil; exact.GivesBack {
 		exact.Cuts = r.cuts(e)
 	}
 	sight, needed = p.index.Judge(e, exact)
+	if sight.Course.Astray() && p.index.PoolVersion() < 5 {
+		return judgeStray4(p.index, e, r, exact)
+	}
 	t = Tracking{Conforming: !sight.Course.Astray(), Entry: e}
-	if sight.Course.Astray() {
-		exact.Point = withinReach(e, r.Point)
+	if last := e.Places.Believed(); last != nil && !last.Reaches(r.Point, r.AltitudeM, r.Time) {
+		t.Doubt = jumpDoubt
 	}
-	if hasJumped(e, r.Position, exact.Point) {
-		t.Doubt = "no drone can fly so far from its last report in that time, so that report's place stays blocked"
-	}
-	if exact.Point != r.Point && t.Doubt != "" { // The index would not see how far it has jumped.
+	if t.Doubt != "" && sight.Course.Astray() && !e.IsNear(sight.Fix) {
 		return t, nil, false, invalid("point", "%s", t.Doubt)
-	} else if exact.Point != r.Point {
-		sight, needed = p.index.Judge(e, exact)
 	}
 	sight.Proof = r.proof
 	return t, sight, needed, nil

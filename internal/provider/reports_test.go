@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -204,14 +203,14 @@ func TestADroneThatFliesAwayIsHeardBeyondItsHazardsReach(t *testing.T) {
 	})
 }
 
-func TestKnownIssueADroneFarFromItsPlanKeepsNoSky(t *testing.T) {
+func TestADroneFarFromItsPlanKeepsItsSky(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		w.launch(a, w.plan(0, time.Hour, 0.01))
 		w.report(a, at(0.07))
 		found, err := w.Node("bravo-1").Check(w.ctx(), operator, "", w.here(0.07))
 		require.NoError(w, err)
-		known.Issue(w, len(found.Conflicts) > 0, "a rival may be cleared onto a drone that has reported from 6.7 km off its plan")
+		require.NotEmpty(w, found.Conflicts)
 	})
 }
 

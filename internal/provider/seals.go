@@ -168,7 +168,8 @@ func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, er
 		}
 	})
 	// A secret withdraws a cancelled flight's hazards. These come second, since a flight may be cancelled meanwhile.
-	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
+	left := append(p.index.Trails(p.id), p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard })...)
+	for _, hazard := range slices.DeleteFunc(left, func(e *index.Entry) bool { return e.EndHash == [32]byte{} }) {
 		if record, err := p.records.Any(hazard.Flight); err != nil {
 			return nil, err
 		} else if record != nil {
@@ -187,7 +188,7 @@ func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, er
 // ownsSecretOf reports whether a flight of this provider's has closed, and left hazards that its secret withdraws.
 func (p *Provider) ownsSecretOf(id index.ID) bool {
 	e := p.index.Get(id)
-	return (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool {
+	return (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Remains(id), func(hazard *index.Entry) bool {
 		return hazard.EndHash != [32]byte{} && (e != nil || id == p.brand.On(id) || hazard.Drawing == index.ByIndex && hazard.Owner == p.id)
 	})
 }

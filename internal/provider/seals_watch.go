@@ -39,7 +39,7 @@ type withdrawn struct {
 func (p *Provider) watchSeals(ctx context.Context, pending string, batch []index.Resealed) error {
 	var flights []withdrawn
 	for _, f := range batch {
-		for _, e := range append(p.index.Hazards(f.ID), p.index.Get(f.ID)) {
+		for _, e := range append(p.index.Remains(f.ID), p.index.Get(f.ID)) {
 			if e != nil && e.EndHash != [32]byte{} {
 				flights = append(flights, withdrawn{ID: f.ID, Seal: f.Was, EndHash: e.EndHash[:], Basis: f.PlannedOn})
 				break
@@ -74,7 +74,7 @@ func (f withdrawn) names(e *index.Entry) bool {
 func (p *Provider) isBack(f withdrawn) bool {
 	e := p.index.Get(f.ID)
 	sealed := e != nil && p.owns(e) && f.names(e)
-	return sealed && !e.State.Closed() || slices.ContainsFunc(p.index.Hazards(f.ID), func(hazard *index.Entry) bool {
+	return sealed && !e.State.Closed() || slices.ContainsFunc(p.index.Remains(f.ID), func(hazard *index.Entry) bool {
 		return hazard.EndHash != [32]byte{} && (sealed || slices.Equal(hazard.EndHash[:], f.EndHash))
 	})
 }

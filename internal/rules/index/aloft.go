@@ -64,6 +64,8 @@ type Conduct struct {
 	landing landing
 	// flown is what the plans before the last change held, for as long as a report can be from then. Otherwise it is nil.
 	flown *sketch
+	// presumed is where a drone should have been that was declared off nominal with no place, or nil.
+	presumed *sketch
 
 	sightings
 }
@@ -86,12 +88,13 @@ func (c *Conduct) fields(k *codec) {
 	if k.gated >= 5 {
 		c.landing.fields(k)
 		k.sketch(&c.flown)
+		k.sketch(&c.presumed)
 	}
 }
 
 // forgetWhereabouts drops all that says where the drone was.
 func (c *Conduct) forgetWhereabouts() {
-	c.Places, c.landing, c.flown = nil, landing{}, nil
+	c.Places, c.landing, c.flown, c.presumed = nil, landing{}, nil, nil
 }
 
 // WithoutPositions returns a copy of e that says nothing of where its drone was.
@@ -205,7 +208,7 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 	}
 	e = s.escalated(old, e)
 	if e.State == Activated {
-		e.declared, e.sticks, e.declaredUntil = false, false, 0
+		e.declared, e.sticks, e.declaredUntil, e.presumed = false, false, 0, nil
 		s.withdraw(s.hazards[e.ID])
 	} else if s.needsHazard(old, e, why) {
 		s.drawHazard(e, why.declares())
@@ -285,11 +288,15 @@ func (e *Entry) underWay(present int64) bool {
 	return e.inTheAir() || start <= present+ClockLead
 }
 
-// leavePlaces gives the places of a flight that is being cancelled to a hazard, since no report can follow.
+// leavePlaces gives the places of a flight that is being cancelled to a hazard, which outlives the tombstone.
 func (s *state) leavePlaces(flight *Entry) {
 	e := s.restated(flight, max(flight.State, Nonconforming))
 	e.brief = false
 	s.drawHazard(e, false)
+	s.givePlacesToHazard(e)
+}
+
+func (s *state) givePlacesToHazard(e *Entry) {
 	if r := s.indexHazard(e.ID); r.entry != nil {
 		hazard := *r.entry
 		hazard.Places = e.Places.unbooked()

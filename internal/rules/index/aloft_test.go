@@ -81,11 +81,12 @@ func TestAJumpInTimeLeavesNoDroneWithoutSky(t *testing.T) {
 	require.NoError(t, p.Verify())
 }
 
-func TestOnlyAWatcherSightsADroneAndNeverFarFromItsPlan(t *testing.T) {
+func TestOnlyAWatcherSightsADroneAndNeverAfterAJumpFarFromItsPlan(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, hour)))
 	p.must(Forbidden, "b", p.reportOf(f, 1000, 1000, 50, 0))
 	p.must(Invalid, "a", &Sight{ID: f.ID, Token: f.Token, Fix: Fix{Lat: 910_000}})
+	p.hover(f, 1000)
 	p.must(Invalid, "a", p.reportOf(f, 50_000, 1000, 50, 0))
 	p.tick(LinkLife)
 	p.file("c", flight("g", disc(50_000, 1000, 30, 0, hour)))

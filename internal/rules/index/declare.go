@@ -83,12 +83,18 @@ func (c *Stray) checkVolumes(s *state, party string, flight *Entry, near func(*E
 	switch now := s.clock.now; {
 	case end <= now || end > s.latestFor(party)+HazardLife+ClockLead || start < now-MaxWindow:
 		return because(Invalid, "a hazard must end within the next %d s, and have started within a day", HazardLife/second)
-	case !near(flight):
+	case !near(flight) && !s.hasFlownAway(flight):
 		return because(Invalid, "a hazard must stay within %d m of its flight", HazardReachM)
 	case s.legacy.Load():
 		return nil
 	}
 	return c.checkReach(s, flight)
+}
+
+// hasFlownAway reports whether a flight's hazard has followed its drone out of the plan's reach. Declared volumes may do the same.
+func (s *state) hasFlownAway(flight *Entry) bool {
+	newest := flight.Places.Newest()
+	return s.version() >= 5 && newest != nil && !flight.IsNear(newest.centre())
 }
 
 // staysNear gives the benefit of the doubt to a hazard that is near its flight's boxes, and too costly to place better.

@@ -39,6 +39,13 @@ func (s *state) drawHazard(e *Entry, anew bool) {
 	if e.brief {
 		left = briefLife
 	}
+	if e.isSeenSinceDeclared() {
+		e.presumed = nil
+	}
+	isUnseen := s.version() >= 5 && e.declared && e.Places.Newest() == nil
+	if isUnseen && (anew || drawn == nil) {
+		s.presume(e, drawn)
+	}
 	volumes := e.hazardSpace(drawn, present)
 	for i := range volumes {
 		volumes[i].Start, volumes[i].End = s.soonestPossible(), s.latest()+left
@@ -58,8 +65,14 @@ func (e *Entry) hazardSpace(drawn *Entry, present int64) (volumes []geo.Volume) 
 		radiusM = ContingentRadiusM
 	}
 	round := func(at Fix) []geo.Volume { return []geo.Volume{cylinder(at.Point(), float64(at.AltitudeM), radiusM)} }
+	var presumed []geo.Volume
+	if e.presumed != nil {
+		presumed = withRadius(e.presumed.Volumes(), radiusM)
+	}
 	switch {
 	case newest != nil:
+	case presumed != nil:
+		return presumed
 	case !e.declared: // It has only what an upgrade kept of its holds.
 		return e.Places[0].Space.Volumes()
 	case drawn != nil && isCylinder(drawn.Plan.Volume(0)):
@@ -72,17 +85,26 @@ func (e *Entry) hazardSpace(drawn *Entry, present int64) (volumes []geo.Volume) 
 	passesOver := e.State == Contingent && drawn != nil && isCylinder(drawn.Plan.Volume(0))
 	padWillDo, hasLeftPlan := !e.declared && !passesOver, newest.Course.Astray() && !newest.doubted
 	for _, p := range slices.Concat(Places{newest}, e.Places) {
-		space := round(p.Fix)
+		space := round(p.centre())
+		if !p.remote {
+			space = append(space, p.wideFringe()...)
+		}
 		switch {
 		case p.Course == noCourse, p.Course == inPlan && hasLeftPlan:
 			continue
 		case p.onPad && padWillDo, p.Course == nearPlan && e.brief:
 			space = p.Space.Volumes()
 		}
-		for _, v := range space {
-			if !slices.ContainsFunc(volumes, func(other geo.Volume) bool { return nearlyAlike(v, other) }) {
-				volumes = append(volumes, v)
-			}
+		volumes = appendUnlike(volumes, space...)
+	}
+	return appendUnlike(volumes, presumed...)
+}
+
+// appendUnlike appends those of some volumes that are not nearly like one that is there.
+func appendUnlike(volumes []geo.Volume, more ...geo.Volume) []geo.Volume {
+	for _, v := range more {
+		if !slices.ContainsFunc(volumes, func(other geo.Volume) bool { return nearlyAlike(v, other) }) {
+			volumes = append(volumes, v)
 		}
 	}
 	return volumes
@@ -123,9 +145,14 @@ func (e *Entry) dueAt(present int64) Fix {
 			best, least = i, off
 		}
 	}
+	return middleOf(e.Plan, best)
+}
+
+// middleOf returns the middle of a volume's top.
+func middleOf(p *geo.Plan, i int) Fix {
 	const steps = 10
 	const turn = 360 * fixSteps / steps
-	v, box := e.Plan.Volume(best), e.Plan.Box(best)
+	v, box := p.Volume(i), p.Box(i)
 	at := fixAt(v.Center, v.CeilingM, steps)
 	if v.Polygon != nil {
 		at.Lng = steps * int((int64(int32(box.West+box.Width/2))*turn+1<<31)>>32)

@@ -254,7 +254,7 @@ func (k *codec) plan(v **geo.Plan) {
 func (e *Entry) fields(k *codec) {
 	k.format(&e.edition)
 	k.array(e.ID[:])
-	enum(k, &e.Kind, staged)
+	enum(k, &e.Kind, trail)
 	enum(k, &e.Source, FromStandard)
 	enum(k, &e.State, Cancelled)
 	k.flag(&e.Undeclared)

@@ -97,11 +97,12 @@ const (
 	Hazard                  // where a stray drone may be; blocks all
 	claim                   // defers lower priorities for a second, and no read shows it: see settleClaim
 	staged                  // a zone of a sheaf, which is not in the sky: see sheaves.go
+	trail                   // takes a cancelled flight's reports, and is not in the sky: see trail.go
 )
 
 // String gives the name that the API uses.
 func (k Kind) String() string {
-	return [...]string{"reservation", "restriction", "hazard", "claim", "staged"}[k]
+	return [...]string{"reservation", "restriction", "hazard", "claim", "staged", "trail"}[k]
 }
 
 // Source says through which interface an entry was made. Only that one can change it.

@@ -77,6 +77,7 @@ func (s *state) expire() {
 		}
 	}
 	s.expireSheaves()
+	s.expireTrails()
 	for id, a := range s.accounts {
 		if s.rules.Load().members[id] == nil {
 			s.forget(a, s.abandonedThrough(a))

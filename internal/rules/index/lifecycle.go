@@ -134,6 +134,9 @@ func (c *Close) prepare(_ *state, party string) step {
 		if e := s.row(c.ID).entry; e != nil && c.Secret != (Secret{}) && !c.bears(e) && !s.former.Load() {
 			return because(Forbidden, "secret: it is not the end_secret of the flight's present plan")
 		}
+		if c.State == Ended && c.Source == FromFlight {
+			s.endTrail(party, c)
+		}
 		if c.State == Ended && c.Source == FromFlight && len(s.hazards[c.ID]) > 0 {
 			s.land(party, c)
 		}

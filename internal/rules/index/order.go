@@ -34,13 +34,12 @@ func (l *landing) fields(k *codec) {
 // follows reports whether the drone has landed since a report from the air. As with a place, a jump proves nothing.
 func (l landing) follows(c *Sight) bool {
 	aloft := Place{Fix: c.Fix, Dated: c.Dated, Through: c.Dated}
-	return aloft.freedBy(l.Fix, l.dated)
+	return c.Course != noCourse && aloft.freedBy(l.Fix, l.dated)
 }
 
 // landsBy reports whether a report from the ground is later than the flight's landing, and is no jump.
 func (e *Entry) landsBy(c *Sight) bool {
-	last := e.Places.Believed()
-	return c.Dated > e.landing.dated && (last == nil || last.Reaches(c.Point(), float64(c.AltitudeM), c.Dated))
+	return c.Dated > e.landing.dated && !c.jumpsFrom(e.Places)
 }
 
 // needsLanding reports whether a report from the ground must be logged for its date alone. That is

@@ -66,6 +66,12 @@ func (f Fix) box() geo.Box {
 	return geo.Box{West: uint32(int64(f.Lng) << 32 / turn), South: lat, North: lat}
 }
 
+// around returns a cylinder with a radius, that reaches so far above and below the fix.
+func (f Fix) around(radiusM, heightM int) geo.Volume {
+	floorM, ceilingM := max(f.AltitudeM-heightM, geo.MinAltitudeM), min(f.AltitudeM+heightM, geo.MaxAltitudeM)
+	return geo.Volume{Center: f.Point(), RadiusM: float64(radiusM), FloorM: float64(floorM), CeilingM: float64(ceilingM)}
+}
+
 func (f *Fix) fields(k *codec) {
 	number(k, &f.Lng)
 	number(k, &f.Lat)
@@ -108,6 +114,10 @@ type Place struct {
 	doubted bool
 	// begins and lapses are run times. begins is zero unless the place is a volume that was declared for later, and time has not leapt since.
 	begins, lapses int64
+
+	// The rest came with pool version 5. fringed says that the last volume of Space is a fringe: see blur.go.
+	fringed bool
+	leash
 }
 
 func (p *Place) fields(k *codec) {
@@ -123,6 +133,10 @@ func (p *Place) fields(k *codec) {
 	k.flag(&p.doubted)
 	number(k, &p.begins)
 	number(k, &p.lapses)
+	if k.gated >= 5 {
+		k.flag(&p.fringed)
+		p.leash.fields(k)
+	}
 	k.digested(&p.Space, &p.digest)
 }
 
@@ -142,7 +156,11 @@ func placeOver(volumes ...geo.Volume) *Place {
 func (p *Place) Reaches(at geo.LngLat, altitudeM float64, dated int64) bool {
 	seconds := min(max(dated-p.Through, p.Dated-dated, 0), hour) / second
 	reachM := float64(jumpSlackM + fastestMS*seconds)
-	return math.Abs(altitudeM-float64(p.AltitudeM)) <= reachM && geo.DistanceM(p.Point(), at) <= reachM
+	apartM := geo.DistanceM(p.Point(), at)
+	if p.remote { // A false first fix may be on another continent, and no true report would reach that for as long as it lasts.
+		apartM = min(apartM, geo.DistanceM(p.behind.Point(), at))
+	}
+	return math.Abs(altitudeM-float64(p.AltitudeM)) <= reachM && apartM <= reachM
 }
 
 // freedBy is the one test by which a report frees a place. A jump that no drone can make frees none.

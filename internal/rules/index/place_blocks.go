@@ -105,6 +105,17 @@ func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest 
 
 func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
 
+// mayBlock reports whether volume j of a place blocks a volume that overlaps it. A booked place's fringe does what its plan would, were that wider.
+func (t *placeTest) mayBlock(p placed, j int, mine geo.Extent) bool {
+	switch {
+	case p.flight == t.self, p.begins > t.run:
+		return false
+	case t.booked(p.Place):
+		return p.isFringe(j) && mine.Start < p.due
+	}
+	return true
+}
+
 // placePair is volume i of a plan, and volume j of a place whose box and heights it meets.
 type placePair struct {
 	placed
@@ -124,7 +135,7 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 		t.places.index.Search(p, i, 0, spaceSpan, func(found placed, j int) bool {
 			if level(mine, found.Space.Extent(j)) && p.Box(i).Meets(found.Space.Box(j)) {
 				near++
-				if found.flight != t.self && found.begins <= t.run && !t.booked(found.Place) {
+				if t.mayBlock(found, j, mine) {
 					pairs = append(pairs, placePair{found, i, j})
 				}
 			}

@@ -29,7 +29,7 @@ func ReachM(while int64) float64 {
 // is that of the volumes which the drone should have been in.
 func (e *Entry) whereabouts(present int64) (box geo.Box, since int64) {
 	if newest := e.Places.Newest(); newest != nil { // Later reports from near by were not logged.
-		return newest.box().Grown(driftShare * NonconformingRadiusM), min(newest.Dated, present)
+		return newest.centre().box().Grown(driftShare * NonconformingRadiusM), min(newest.Dated, present)
 	} else if e.Seen != nil {
 		return e.Seen.box(), e.Seen.Time
 	}

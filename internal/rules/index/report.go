@@ -27,8 +27,10 @@ type Report struct {
 	AltitudeM float64
 	Time      int64
 	OnGround  bool
-	// ErrorM is how far the position may be wrong, or zero if that is not known.
-	ErrorM float64
+	// ErrorM and HeightErrorM are how far the position may be wrong across and in height, or zero if that is not known.
+	ErrorM, HeightErrorM float64
+	// blur is what the pool's version makes of those. Judge sets it.
+	blur Blur
 	// GivesBack says that the drone's reports may have cuts, and Cuts are this one's.
 	GivesBack bool
 	Cuts      []Cut
@@ -38,6 +40,9 @@ type Report struct {
 // the report may be answered with no write. e must be a flying flight. Unless it was read after the report came, call RestOn.
 func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	s := x.state.Load()
+	if s.version() >= 5 {
+		r.blur = blurOf(r)
+	}
 	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}
 	// The plan may have been changed since the report was made, for one that begins at the change, which the present trails.
 	begins, _ := e.Plan.Span()
@@ -59,6 +64,9 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	left := e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
 	if own != 0 {
 		c.judgeInPlan(e, r, left, when, s.shownNow.Load())
+	}
+	if !r.OnGround && r.blur != (Blur{}) {
+		c.judgeBlur(e.Plan, r)
 	}
 	switch {
 	case e.before4: // The next command gives the flight its places.
@@ -92,7 +100,7 @@ func (c *Sight) judgeStray(e *Entry, r Report, when int64) {
 		return
 	}
 	c.Fix = fixAt(r.Point, r.AltitudeM, 1)
-	if r.ErrorM <= nearErrorM && comesNear(e.Plan, r, when) {
+	if max(r.ErrorM, r.HeightErrorM) <= nearErrorM && comesNear(e.Plan, r, when) {
 		c.Course = nearPlan
 	}
 }
@@ -160,12 +168,15 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 	return newest.seq
 }
 
-// holds reports whether a position is in the place, and in what the plan holds of it.
+// holds reports whether every position that a report allows is in the place's fringe, or in what the plan holds of the rest.
 func (p *Place) holds(plan *geo.Plan, r Report) bool {
-	if p.within != 0 && !spaceHolds(plan, p.within-1, r.Point, r.AltitudeM) {
-		return false
+	isHeld := p.within == 0 || r.liesIn(plan, p.within-1)
+	for i := range p.Space.Len() {
+		if (isHeld || p.isFringe(i)) && r.liesIn(p.Space, i) {
+			return true
+		}
 	}
-	return p.Space.Contains(r.Point, r.AltitudeM, 0)
+	return false
 }
 
 func (p *Place) hasDrifted(r Report) bool {

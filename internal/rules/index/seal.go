@@ -43,6 +43,7 @@ func (c *Reseal) prepare(_ *state, party string) step {
 	return func(s *state) *Verdict {
 		for _, f := range c.Flights {
 			r := s.row(f.ID)
+			s.revokeTrail(party, f.ID)
 			if s.ownsClosed(party, f.ID) {
 				s.setEndHash(f.ID, [32]byte{}, 0)
 			}

@@ -35,6 +35,8 @@ type Sight struct {
 	Volumes []int
 	// OnPad says that they are a pad.
 	OnPad bool
+	// Blur is zero unless the place needs a fringe.
+	Blur Blur
 	// Until is when the plan next pauses or ends, for a report from inside it.
 	Until int64
 	// Stands is the Seq of a place that stands for the report already, or zero. If that is still there, none is added.
@@ -91,11 +93,14 @@ func (c *Sight) fields(k *codec) {
 		number(k, &c.premise.seal)
 		number(k, &c.premise.believed)
 	}
+	if k.gated >= 5 {
+		c.Blur.fields(k)
+	}
 }
 
 func (c *Sight) prepare(s *state, party string) step {
 	switch {
-	case !c.valid():
+	case !c.valid(), !c.Blur.valid():
 		return answer(because(Invalid, "point: is not a position"))
 	case c.Dated < 0 || c.Dated > lastTime:
 		return answer(because(Invalid, "time: is not a time"))
@@ -104,43 +109,74 @@ func (c *Sight) prepare(s *state, party string) step {
 	}
 	ahead, proved := s.get(c.ID), c.Proof.Key(c.ID, party)
 	space, shortened := byPlan(ahead, c.space), byPlan(ahead, func(p *geo.Plan) *shape { return shorten(p, c.Cuts) })
-	return on(c.ID, func(s *state, r row) *Verdict {
+	ofFlight := on(c.ID, func(s *state, r row) *Verdict {
 		if v := c.admit(s, party, proved, r.entry); v != nil {
 			return v
 		}
-		if c.Course != noCourse && r.entry.landing.follows(c) {
+		if r.entry.landing.follows(c) {
 			return &Verdict{Outcome: Done}
 		}
-		e := *r.entry
-		if c.Dated <= s.latestDate() {
-			e.Places = s.redated(e.Places, min(c.Dated, s.present())-1)
-		}
-		if c.Course == noCourse && s.version() >= 5 {
-			s.noteLanding(&e, c)
-		}
-		e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
+		e := c.freeing(s, r.entry)
 		switch {
 		case c.Course == noCourse:
-			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e, c.Dated)}
-		case c.isStoodFor(&e):
-			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, nil, byIndex)}
+			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c.Dated)}
+		case c.isStoodFor(e):
+			return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byIndex)}
 		case space(r.entry) == nil, c.isInReplacedPlan() && s.version() < 5:
-			return because(Invalid, "the place does not fit the plan")
+			return misfit()
 		}
 		var sh *shape
-		if len(c.Cuts) > 0 && c.mayGiveBack(s, party, &e) {
+		if len(c.Cuts) > 0 && c.mayGiveBack(s, party, e) {
 			sh = shortened(r.entry)
-			c.giveBack(s, &e, sh)
+			c.giveBack(s, e, sh)
 		}
-		added, isNews := c.place(s, &e, space(r.entry)), e.isNews(c.Dated, c.Course)
-		if e.Places = e.Places.with(added); e.Places == nil {
-			return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
+		isNews := e.isNews(c.Dated, c.Course)
+		if v := c.addPlace(s, r.entry, e, space(r.entry)); v != nil {
+			return v
 		}
 		if !isNews {
-			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, sh, byIndex)}
+			return &Verdict{Outcome: Done, Entry: s.follow(r, e, sh, byIndex)}
 		}
-		return &Verdict{Outcome: Done, Entry: s.followReport(r, &e, sh, c.Until)}
+		return &Verdict{Outcome: Done, Entry: s.followReport(r, e, sh, c.Until)}
 	})
+	return func(s *state) *Verdict {
+		if e := s.trailOf(c.ID); e != nil && e.Token == c.Token {
+			return c.followTrail(s, party, proved, e)
+		}
+		return ofFlight(s)
+	}
+}
+
+func misfit() *Verdict { return because(Invalid, "the place does not fit the plan") }
+
+// freeing returns a copy of a flight without the places that the report frees.
+func (c *Sight) freeing(s *state, old *Entry) *Entry {
+	e := *old
+	if c.Dated <= s.latestDate() {
+		e.Places = s.redated(e.Places, min(c.Dated, s.present())-1)
+	}
+	if c.Course == noCourse && s.version() >= 5 {
+		s.noteLanding(&e, c)
+	}
+	e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
+	return &e
+}
+
+// addPlace gives e, which is what freeing has left of old, the report's place. space may be nil.
+func (c *Sight) addPlace(s *state, old, e *Entry, space *Place) *Verdict {
+	followed := s.leashTo(old, c.Fix)
+	if followed.remote && space != nil {
+		space = placeOver(append([]geo.Volume{c.around(nearRadiusM, nearHeightM)}, c.fringe(old.Plan)...)...)
+	}
+	if space == nil {
+		return misfit()
+	}
+	added := c.place(s, e, space)
+	added.leash = followed
+	if e.Places = e.Places.with(added); e.Places == nil {
+		return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
+	}
+	return nil
 }
 
 func (c *Sight) isInReplacedPlan() bool { return c.Course == inPlan && len(c.Volumes) == 0 }
@@ -153,28 +189,39 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 	if proved == (PassKey{}) || proved != e.PassKey {
 		v = e.checkWatcher(party)
 	}
-	switch {
-	case v != nil:
+	if v != nil {
 		return v
+	}
+	return c.checkTruth(s, party, e)
+}
+
+// checkTruth refuses a report that cannot be true, or was judged by what is no longer so.
+func (c *Sight) checkTruth(s *state, party string, e *Entry) *Verdict {
+	switch {
 	case c.Dated > max(s.latestDate(), s.latestFor(party)+ClockLead+ReportLead): // Most clocks may be slow, so the sender's own may vouch for it.
 		return because(Invalid, "time: is ahead of the pool's")
 	case c.Token != e.Token:
 		return because(Behind, "the report was judged by another plan: judge it again")
 	case c.premise.made && c.premise != premiseOf(e):
 		return because(Behind, "the report was judged by a stale copy of its flight: judge it again")
-	case c.Course != noCourse && !e.mayReportFrom(c.Fix):
+	case c.Course != noCourse && !s.mayReportFrom(e, c):
 		return because(Invalid, "point: is too far from the flight's plan")
 	}
 	return nil
 }
 
-// mayReportFrom keeps a false report from closing sky far from its flight. A new plan may be far from the drone.
-func (e *Entry) mayReportFrom(at Fix) bool {
-	if withinReach(at.box().Grown(NonconformingRadiusM), e.Plan) {
-		return true
+// mayReportFrom refuses a jump that also ends far from the plan.
+func (s *state) mayReportFrom(e *Entry, c *Sight) bool {
+	if s.version() < 5 {
+		return e.mayReportFrom4(c.Fix)
 	}
-	last := e.Places.Believed()
-	return last != nil && geo.DistanceM(last.Point(), at.Point()) <= HazardReachM
+	return e.IsNear(c.Fix) || !c.jumpsFrom(e.Places)
+}
+
+// jumpsFrom reports whether no drone can have flown between the believed place and the report.
+func (c *Sight) jumpsFrom(ps Places) bool {
+	last := ps.Believed()
+	return last != nil && !last.Reaches(c.Point(), float64(c.AltitudeM), c.Dated)
 }
 
 // isStoodFor reports whether the place that the sender found is still there, and no report that was logged since makes this one news.
@@ -196,19 +243,19 @@ func (c *Sight) space(p *geo.Plan) *Place {
 		}
 		volumes = append(volumes, p.Volume(i))
 	}
-	at, altitudeM := c.Point(), float64(c.AltitudeM)
+	altitudeM := float64(c.AltitudeM)
 	switch copied := mayCopy(p, c.Volumes); {
 	case c.Course == noCourse:
 		return nil
 	case c.Course == inPlan && copied:
-		return placeOver(volumes...)
-	case c.Course != inPlan && copied:
-		return placeOver(overPad(volumes[0], altitudeM))
+	case copied:
+		volumes = []geo.Volume{overPad(volumes[0], altitudeM)}
 	case c.Course == nearPlan, c.isInReplacedPlan():
-		floorM, ceilingM := max(altitudeM-nearHeightM, geo.MinAltitudeM), min(altitudeM+nearHeightM, geo.MaxAltitudeM)
-		return placeOver(geo.Volume{Center: at, RadiusM: nearRadiusM, FloorM: floorM, CeilingM: ceilingM})
+		volumes = []geo.Volume{c.around(nearRadiusM, nearHeightM)}
+	default:
+		volumes = []geo.Volume{cylinder(c.Point(), altitudeM, NonconformingRadiusM)}
 	}
-	return placeOver(cylinder(at, altitudeM, NonconformingRadiusM))
+	return placeOver(append(volumes, c.fringe(p)...)...)
 }
 
 // mayCopy reports whether some volumes are small and plain enough to be a place's space.
@@ -228,9 +275,7 @@ func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	p, copied := *space, mayCopy(e.Plan, c.Volumes)
 	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
 	p.seq, p.lapses = s.seq, s.runTime()+placeLife
-	if last := e.Places.Believed(); last != nil {
-		p.doubted = !last.Reaches(c.Point(), float64(c.AltitudeM), c.Dated)
-	}
+	p.doubted, p.fringed = c.jumpsFrom(e.Places), c.Blur != Blur{}
 	if p.doubted || len(e.Places) >= roomyPlaces {
 		p.Through = p.Dated
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // A snapshot is a series of blocks, each after its length in four bytes: the
-// head (state.fields), the entries, the claims and then the staged zones, each by ID, and an empty block.
+// head (state.fields), the entries, the claims, the staged zones and the trails, each by ID, and an empty block.
 const (
 	blockBytes    = 256 << 10
 	maxHeadBytes  = 64 << 20
@@ -31,7 +31,7 @@ const (
 // ErrWrongHash reports a snapshot that is not of the state that it should be.
 var ErrWrongHash = errors.New("index: the snapshot does not have the expected hash: fetch it from another node")
 
-// fields covers all of the state but its entries, claims and sheaves.
+// fields covers all of the state but its entries, claims, sheaves and trails.
 func (s *state) fields(k *codec) {
 	rules := s.edition()
 	k.format(&rules)
@@ -124,6 +124,9 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	}
 	entries, _ := s.frozen()
 	claims, sheaves := s.claims.IsoCopy(), s.sheaves.IsoCopy()
+	s.mu.Lock()
+	trails := s.trails.IsoCopy()
+	s.mu.Unlock()
 	var carried []func()
 	for _, o := range x.observers {
 		if carrier, ok := (*o).(Carrier); ok {
@@ -134,7 +137,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		for _, save := range carried {
 			save()
 		}
-		return writeSnapshot(w, head, entries, claims, sheaves)
+		return writeSnapshot(w, head, entries, claims, sheaves, trails)
 	}, func() {}
 }
 
@@ -294,6 +297,11 @@ func (s *state) load(entries []*Entry) {
 	for _, e := range entries {
 		if e.Kind == staged {
 			s.loadStaged(e)
+			continue
+		}
+		if e.Kind == trail {
+			s.trails.Load(row{id: e.ID, entry: e})
+			s.trailEnds.replace(nil, e)
 			continue
 		}
 		r, t := row{id: e.ID, entry: e}, s.entries

@@ -19,20 +19,21 @@ import (
 // Only the ordered step writes it, so the ordered step reads it without a lock.
 type state struct {
 	// The ordered step's alone.
-	seq     uint64
-	clock   clock
-	fence   fence
-	seats   logSeats
-	sum     trailingSum // of every entry and claim
-	claims  *table      // by scoped(owner, id)
-	sheaves *table      // by Sheaf.place
-	expiry  expiry
-	alarms  alarms
-	dues    alarms
-	timers  alarms
-	solids  []solid                     // the least lately used first
-	holds   map[ID][len(holdKinds)]hold // by flight, while format 3's log is replayed
-	deeded  map[ID]*account             // who has the deed to an id
+	seq       uint64
+	clock     clock
+	fence     fence
+	seats     logSeats
+	sum       trailingSum // of every entry and claim
+	claims    *table      // by scoped(owner, id)
+	sheaves   *table      // by Sheaf.place
+	expiry    expiry
+	alarms    alarms
+	dues      alarms
+	timers    alarms
+	trailEnds alarms
+	solids    []solid                     // the least lately used first
+	holds     map[ID][len(holdKinds)]hold // by flight, while format 3's log is replayed
+	deeded    map[ID]*account             // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
 	standIns   *btree.BTreeG[standIn]
@@ -63,6 +64,7 @@ type state struct {
 	cursor   uint64
 	history  uint64 // see Position
 	entries  *table // open entries and tombstones
+	trails   *table
 	recent   recent
 	tickets  []*ticket           // oldest first
 	hazards  map[ID][]ID         // by flight, sorted
@@ -124,6 +126,7 @@ func newState() *state {
 		places: placeIndex{handles: map[*Place]space.Handle{}}, deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
+		trails: btree.NewBTreeGOptions(byID, options), trailEnds: newAlarms((*Entry).trailEnd),
 		standIns: btree.NewBTreeGOptions(standIn.less, options),
 	}
 }

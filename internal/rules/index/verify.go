@@ -18,7 +18,7 @@ func (x *Index) Verify() error {
 	defer x.ordered.Unlock()
 	s := x.state.Load()
 	s.sky.settle()
-	rows := slices.Concat(s.entries.Items(), s.claims.Items(), s.sheaves.Items())
+	rows := slices.Concat(s.entries.Items(), s.claims.Items(), s.sheaves.Items(), s.trails.Items())
 	parts := slices.Collect(slices.Chunk(rows, len(rows)/runtime.GOMAXPROCS(0)+1))
 	sums, errs := make([]lattice, len(parts)), make([]error, len(parts))
 	var group sync.WaitGroup

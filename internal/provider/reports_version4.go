@@ -1,6 +1,6 @@
 package provider
 
-// This file keeps the hazard round a drone near its plan, even if the drone is not.
+// This file is for pool version 4, whose index refuses a position that is far from its plan. So the node moves it nearer.
 
 import (
 	"math"
@@ -10,6 +10,20 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
+
+// judgeStray4 is the end of judgeReport, for a report from outside the plan.
+func judgeStray4(x *index.Index, e *index.Entry, r report, exact index.Report) (t Tracking, sight *index.Sight, needed bool, err error) {
+	t.Entry, exact.Point = e, withinReach(e, r.Point)
+	if hasJumped(e, r.Position, exact.Point) {
+		t.Doubt = jumpDoubt
+	}
+	if exact.Point != r.Point && t.Doubt != "" { // The index would not see how far it has jumped.
+		return t, nil, false, invalid("point", "%s", t.Doubt)
+	}
+	sight, needed = x.Judge(e, exact)
+	sight.Proof = r.proof
+	return t, sight, needed, nil
+}
 
 // withinReach returns a position itself, unless it is further from a flight's plan than a
 // hazard may be centred. It then returns the last place on the way there that is not.

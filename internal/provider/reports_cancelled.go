@@ -1,0 +1,46 @@
+package provider
+
+// This file takes the reports of a drone whose flight has been cancelled (index/trail.go).
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// trailIfCancelled is given a report's refusal, by a fresh copy. If that is 410 and the flight has left a trail, the
+// report moves the flight's hazard first. The answer stays 410, since the drone has no clearance, unless the report was not taken.
+func trailIfCancelled(ctx context.Context, p *Provider, id index.ID, r report, refusal error) error {
+	if failed, _ := errors.AsType[*Error](refusal); failed == nil || failed.Status != http.StatusGone {
+		return refusal
+	}
+	trail := p.index.Trail(id)
+	if trail == nil || !r.isAdmittedBy(trail) {
+		return refusal
+	}
+	if err := p.proposer.AwaitPresent(ctx); err != nil {
+		return Explain(err)
+	}
+	if err := p.checkReport(r); err != nil {
+		return err
+	}
+	sight, needed := p.index.Judge(trail, r.exact())
+	if !needed {
+		return refusal
+	}
+	if r.pass != nil && trail.PassKey != (index.PassKey{}) {
+		sight.Proof = index.ProvePass(r.pass, id, p.id)
+	}
+	v, err := p.decide(ctx, replica.Urgent, func(uint64, *index.Verdict) (index.Command, error) { return sight, nil }, isTemporary)
+	switch {
+	case err != nil:
+		return err
+	case v.Outcome == index.NotFound, v.Outcome == index.Forbidden: // An end or a revocation has overtaken it.
+		return refusal
+	}
+	return cmp.Or(verdictError(v), refusal)
+}

@@ -1,0 +1,195 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// Cancelling lands no drone. It may fly on to its pad, and may not even have made its first report. But its
+// flight's tombstone goes within a second, and a hazard for each cancellation on the ground would close sky for nothing.
+//
+// So an activated flight that is cancelled leaves a trail: an entry under the flight's id, which no read shows and which
+// blocks nobody. The trail takes the drone's reports, each of which is off the plan. Their places are kept by the flight's
+// drawn hazard. A trail goes when the flight is ended, or at the run time in its Expires.
+
+const (
+	// trailLife is the longest that reports can keep a trail, since no quota counts it.
+	trailLife = hour
+	// trailMarks is the most volumes that stand for a route in its trail.
+	trailMarks = 16
+)
+
+// leaveTrail is for an activated flight that is being cancelled.
+func (s *state) leaveTrail(flight *Entry) {
+	outline := sketchOf(flight.padsAndMarks())
+	if outline == nil {
+		return
+	}
+	s.setTrail(flight.ID, &Entry{
+		ID: flight.ID, Flight: flight.ID, Kind: trail, State: max(flight.State, Nonconforming), Owner: flight.Owner, Custodian: flight.Owner,
+		Token: newToken(flight.Token, s.seq), Plan: outline.Plan, weight: weigh(outline.Plan), Expires: s.runTime() + placeLife,
+		PassHash: flight.PassHash, PassKey: flight.PassKey, EndHash: flight.EndHash, Seal: flight.Seal,
+		Conduct: Conduct{
+			offSince: s.runTime(), sticks: true, landing: flight.landing,
+			declared: flight.declared, declaredAt: flight.declaredAt, declaredUntil: flight.declaredUntil, presumed: flight.presumed,
+		},
+	})
+}
+
+// padsAndMarks returns a trail's plan: the flight's pads, with marks along its route between them. They hold no time that a report can have.
+func (e *Entry) padsAndMarks() []geo.Volume {
+	var takeOffs, marks, landings []geo.Volume
+	findPad(e.Plan, func(i int, takeOff bool) bool {
+		switch {
+		case !e.mayBePad(i):
+		case takeOff:
+			takeOffs = append(takeOffs, e.Plan.Volume(i))
+		default:
+			landings = append(landings, e.Plan.Volume(i))
+		}
+		return len(takeOffs)+len(landings) == maxPlaces
+	})
+	for i := 0; i < e.Plan.Len(); i += e.Plan.Len()/trailMarks + 1 {
+		mark := middleOf(e.Plan, i).around(maxPadM, nearHeightM) // It is too wide to pass for a pad.
+		if len(marks) == 0 || geo.DistanceM(marks[len(marks)-1].Center, mark.Center) > maxPadM {
+			marks = append(marks, mark)
+		}
+	}
+	volumes := slices.Concat(takeOffs, marks, landings)
+	for i := range volumes {
+		volumes[i].Start, volumes[i].End = 0, 1
+	}
+	return volumes
+}
+
+// setTrail replaces a flight's trail. Either may be absent.
+func (s *state) setTrail(flight ID, e *Entry) {
+	old, _ := s.trails.Get(row{id: flight})
+	if e != nil {
+		e.edition, e.Places = s.edition(), nil
+	}
+	s.sum.replace(old.entry, e)
+	s.trailEnds.replace(old.entry, e)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e == nil {
+		s.trails.Delete(old)
+	} else {
+		s.trails.Set(row{id: flight, entry: e})
+	}
+}
+
+// trailEnd is Entry.timer for a trail.
+func (e *Entry) trailEnd() (at int64, ok bool) {
+	if e == nil {
+		return 0, false
+	}
+	return e.Expires, true
+}
+
+func (s *state) expireTrails() {
+	for range expiryBudget / entryWork {
+		first, found := s.trailEnds.Min()
+		if !found || first.at > s.runTime() {
+			return
+		}
+		s.setTrail(first.id, nil)
+	}
+}
+
+// trailOf returns a copy of a flight's trail with its places, or nil. Outside the ordered step it needs mu.
+func (s *state) trailOf(flight ID) *Entry {
+	r, found := s.trails.Get(row{id: flight})
+	if !found {
+		return nil
+	}
+	if again := s.row(flight).entry; again != nil && again.State != Cancelled { // The id has been used again.
+		return nil
+	}
+	e := *r.entry
+	if drawn := s.indexHazard(flight).entry; drawn != nil {
+		e.Places = drawn.Places
+	}
+	return &e
+}
+
+// Trail returns what takes a cancelled flight's reports, or nil. Judge takes it in the flight's stead.
+func (x *Index) Trail(flight ID) *Entry {
+	s := x.state.Load()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.trailOf(flight)
+}
+
+// Trails returns a provider's, without their places.
+func (x *Index) Trails(provider string) (own []*Entry) {
+	s := x.state.Load()
+	s.mu.RLock()
+	all := s.trails.Items()
+	s.mu.RUnlock()
+	for _, r := range all {
+		if r.entry.Owner == provider {
+			own = append(own, r.entry)
+		}
+	}
+	return own
+}
+
+// Remains returns a flight's hazards, and its trail if it has one. Those of a cancelled flight have its EndHash.
+func (x *Index) Remains(flight ID) []*Entry {
+	if e := x.Trail(flight); e != nil {
+		return append(x.Hazards(flight), e)
+	}
+	return x.Hazards(flight)
+}
+
+// endTrail is for a cancelled flight that is said to be down. As with a hazard, a secret's bearer has none of its provider's rights.
+func (s *state) endTrail(party string, c *Close) {
+	switch e := s.trailOf(c.ID); {
+	case e == nil:
+	case c.bears(e), c.Secret == Secret{} && party == e.Owner:
+		s.setTrail(c.ID, nil)
+	}
+}
+
+// revokeTrail takes back the pass and the end secret of one of party's trails.
+func (s *state) revokeTrail(party string, flight ID) {
+	if e := s.trailOf(flight); e != nil && e.Owner == party {
+		e.PassHash, e.PassKey, e.EndHash, e.Seal = PassHash{}, PassKey{}, [32]byte{}, 0
+		s.setTrail(flight, e)
+	}
+}
+
+// followTrail applies a report that was judged by a trail.
+func (c *Sight) followTrail(s *state, party string, proved PassKey, old *Entry) *Verdict {
+	allowed := party == old.Owner
+	if proved != (PassKey{}) {
+		allowed = proved == old.PassKey
+	}
+	if !allowed {
+		return because(Forbidden, "only a cancelled flight's owner, or the bearer of its pass, may report on it")
+	}
+	if v := c.checkTruth(s, party, old); v != nil {
+		return v
+	}
+	if old.landing.follows(c) {
+		return &Verdict{Outcome: Done}
+	}
+	e := c.freeing(s, old)
+	if c.Course != noCourse && !c.isStoodFor(e) {
+		if v := c.addPlace(s, old, e, c.space(e.Plan)); v != nil {
+			return v
+		}
+		e.Expires = min(s.runTime()+placeLife, e.offSince+trailLife)
+	}
+	if len(e.Places) > 0 {
+		s.drawHazard(e, false)
+	} else if drawn := s.indexHazard(e.ID); drawn.entry != nil && !e.declared {
+		s.close(drawn, Ended)
+	}
+	s.givePlacesToHazard(e)
+	s.setEndHash(e.ID, e.EndHash, e.Seal)
+	s.setTrail(e.ID, e)
+	return &Verdict{Outcome: Done}
+}

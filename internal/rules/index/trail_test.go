@@ -1,0 +1,86 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// cancelledUnheard returns a flight that has never reported, and whose tombstone has gone.
+func (p pool) cancelledUnheard(pass []byte) *Entry {
+	f := p.file("a", flight("f", pad(0, hour), disc(30_000, 1000, 30, minute, hour), disc(60_000, 1000, 30, minute, 2*hour)))
+	p.must(Done, "a", &Activate{ID: f.ID, PassKey: KeyOfPass(pass)})
+	p.must(Done, "a", &Forget{p.must(Done, "a", &Close{ID: f.ID, State: Cancelled}).Entry.Cursor})
+	p.reload()
+	return f
+}
+
+func (p pool) trailTo(f *Entry, xM float64, onGround bool) *Sight {
+	c, _ := p.Judge(p.Trail(f.ID), Report{Point: at(xM, 1000), AltitudeM: 50, Time: p.Present(), OnGround: onGround})
+	return c
+}
+
+func TestOnlyVersion5LeavesATrail(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		require.Equal(t, gated, p.Trail(p.cancelledUnheard(nil).ID) != nil)
+		require.False(t, p.refusesAt(1000, 1000))
+	})
+}
+
+func TestAHazardFollowsACancelledDroneFromItsPadToItsLanding(t *testing.T) {
+	p := newPool(t)
+	f := p.cancelledUnheard(nil)
+	p.must(Done, "a", p.trailTo(f, 1000, false))
+	require.True(t, p.guards(f, 1000, 1000))
+	require.False(t, p.refusesAt(1070, 1000), "it is still over its pad")
+	for step := int64(1); step <= 29; step++ {
+		p.tick(step * minute)
+		xM := float64(1000 + 2000*step)
+		p.must(Done, "a", p.trailTo(f, xM, false))
+		p.reload()
+		require.True(t, p.guards(f, xM+400, 1000), xM)
+		require.False(t, p.refusesAt(xM-2000, 1000), xM)
+	}
+	require.NoError(t, p.Verify())
+	late := p.trailTo(f, 59_000, false)
+	p.tick(30 * minute)
+	p.must(Done, "a", p.trailTo(f, 60_000, true))
+	p.must(Done, "a", late)
+	require.Empty(t, p.Hazards(f.ID))
+}
+
+func TestOnlyItsOwnerOrItsPassMovesOrEndsATrail(t *testing.T) {
+	p, pass := newPool(t), []byte("pass")
+	f := p.cancelledUnheard(pass)
+	send := func(want Outcome, party string, proof PassProof) {
+		c := p.trailTo(f, 1500, false)
+		c.Proof = proof
+		p.must(want, party, c)
+	}
+	p.must(NotFound, "b", &Close{ID: f.ID, State: Ended})
+	p.must(Done, "b", &Reseal{Flights: []Resealed{{ID: f.ID}}})
+	send(Forbidden, "c", PassProof{})
+	send(Forbidden, "c", ProvePass([]byte("other"), f.ID, "c"))
+	send(Done, "c", ProvePass(pass, f.ID, "c"))
+	p.must(Done, "a", &Reseal{Flights: []Resealed{{ID: f.ID}}})
+	send(Forbidden, "c", ProvePass(pass, f.ID, "c"))
+	send(Forbidden, "a", ProvePass(pass, f.ID, "a"))
+	send(Done, "a", PassProof{})
+}
+
+func TestATrailLapsesInSilenceAndNoReportsKeepItForEver(t *testing.T) {
+	for every, lasts := range map[int64]int64{placeLife + minute: placeLife, 7 * minute: trailLife} {
+		p := newPool(t)
+		f := p.cancelledUnheard(nil)
+		for now := every; now < lasts+every; now += every {
+			p.tick(now)
+			if require.Equal(t, now < lasts, p.Trail(f.ID) != nil); now < lasts {
+				p.must(Done, "a", p.trailTo(f, 1500, false))
+			}
+		}
+		require.NoError(t, p.Verify())
+	}
+}
