@@ -87,7 +87,7 @@ func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
 	if i := slices.IndexFunc(w.legs, func(leg geo.Leg) bool { return leg.Start > at }); i >= 0 {
 		next = w.legs[i].Start
 	}
-	if due := index.DueCustodian(e.Owner, w.legs, at); due != w.due {
+	if due := e.NextCustodian(w.legs, at); due != w.due {
 		w.due, w.dueSince, w.sent = due, now, 0
 	}
 	// The present, unlike the node's clock, moves only as the node sees the log.

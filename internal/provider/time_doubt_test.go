@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -111,4 +112,21 @@ func TestTwoWrongClocksNeitherEndACredentialNorLetOneOutliveItsExpiry(t *testing
 			})
 		})
 	}
+}
+
+func TestOneClockThatJumpsShutsOutNoRivalsOperator(t *testing.T) {
+	inPool(t, options{Providers: 5}, func(w world) {
+		b := w.Node("bravo-1")
+		issued, err := b.Issue(w.ctx(), admin, access.Credential{Operator: "acme", Expires: time.Now().Add(24 * time.Hour)})
+		require.NoError(w, err)
+		w.wait(time.Second)
+		w.Node("delta-1").Kill()
+		w.Node("echo-1").Kill()
+		w.Node("charlie-1").SetClock(48 * time.Hour)
+		w.wait(10 * time.Second)
+		launchAtAlpha(w)
+		acme, err := b.Authenticate(w.ctx(), issued.Token)
+		require.NoError(w, err)
+		w.file(b, acme, "later", &provider.Request{Plan: w.plan(3*time.Hour, time.Minute, 0.01)})
+	})
 }

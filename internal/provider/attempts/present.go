@@ -169,18 +169,24 @@ func (p *Proposer) Earliest() int64 {
 }
 
 // Latest is the latest time that it can be, by the pool's clocks or this node's stopwatch.
+// A step that one clock has made alone counts only at that clock's own node.
 // It needs no wait, and may be far too late at a node that has just started.
 func (p *Proposer) Latest() int64 {
 	if p.Starting() {
 		return AnyTime
 	}
-	return max(p.Time(), p.Index.LatestPossible(), p.counted(stopwatch()))
+	byClocks := max(p.Index.LatestLikely(), min(p.Index.LatestPossible(), p.Now().UnixMicro()))
+	return max(p.Time(), byClocks, p.counted(stopwatch()))
 }
 
 // AnswerBy returns the latest time at which a clearance that is proposed now can be answered. The
 // node's own clock counts, since it may be the only right one. If it is wrong, the node only waits.
 func (p *Proposer) AnswerBy() int64 {
-	return max(p.Latest(), p.Now().UnixMicro()) + index.AnswerTime
+	latest := max(p.Latest(), p.Now().UnixMicro())
+	if p.Index.PoolVersion() < 5 { // Its index does not allow for a lone step by itself.
+		latest = max(latest, p.Index.LatestPossible())
+	}
+	return latest + index.AnswerTime
 }
 
 // counted returns what the present should be at a reading of the stopwatch.

@@ -147,9 +147,11 @@ func (s *state) ring(r row) {
 }
 
 // publishHazard publishes or replaces the index's own hazard for a flight. No quota stops it.
-func (s *state) publishHazard(flight *Entry, p *geo.Plan) {
+func (s *state) publishHazard(flight *Entry, p *geo.Plan) { s.publishHazardAt(flight, p, s.present()) }
+
+func (s *state) publishHazardAt(flight *Entry, p *geo.Plan, since int64) {
 	old, token := s.indexHazard(flight.ID), newToken(flight.Token, s.cursor)
-	hazard := flight.hazardAt(p, token, s.present())
+	hazard := flight.hazardAt(p, token, since)
 	if hazard.ID = old.id; old.entry == nil {
 		hazard.ID = s.unusedID(token)
 	}

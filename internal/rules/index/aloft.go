@@ -185,7 +185,7 @@ func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 	e.Conduct = old.Conduct
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
 	if s.version() >= 5 {
-		e.flown = s.flownBefore(old)
+		e.Places, e.flown = old.Places.rebooked(old.Plan, e.Plan, s.present()), s.flownBefore(old)
 	}
 	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0

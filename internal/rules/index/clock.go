@@ -188,6 +188,14 @@ func (s *state) soonestPossible() int64 {
 	return s.present()
 }
 
+// surelyCome is the time by which a volume has begun. Pool time will not do, since it can trail by a whole outage.
+func (s *state) surelyCome() int64 {
+	if s.version() < 5 {
+		return s.clock.now
+	}
+	return max(s.clock.now, s.clock.soonest)
+}
+
 // earliestPossible is what a reading says that its node has heard.
 func (s *state) earliestPossible() int64 {
 	if s.before4.Load() {
@@ -219,6 +227,7 @@ func (s *state) endRound() {
 
 // setTimeBack makes pool time no later than to, and forgets what the stopwatches have counted. The next reading moves the present.
 func (s *state) setTimeBack(to time.Time) {
+	leaptTo := s.clock.now
 	s.clock.now = min(s.clock.now, max(1, to.UnixMicro()))
 	if s.before4.Load() {
 		s.setTimeBack3()
@@ -227,6 +236,9 @@ func (s *state) setTimeBack(to time.Time) {
 	s.clock.earliest, s.clock.soonest, s.clock.dating.waiting = s.clock.now, s.clock.now, unheard{}
 	for _, a := range s.accounts {
 		a.watch.counted = 0
+	}
+	if s.version() >= 5 {
+		s.coverFalsePlans(max(s.clock.now, s.clock.wanted), leaptTo)
 	}
 }
 

@@ -18,6 +18,15 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 	return due
 }
 
+// NextCustodian is DueCustodian for a flight that may have been given a new plan on its way. Until that
+// begins, its drone is still where it was, so custody stays. That is not so of a handoff which a false present made.
+func (e *Entry) NextCustodian(legs []geo.Leg, at int64) string {
+	if begins, _ := e.Plan.Span(); e.CustodySince <= at && at < begins {
+		return e.Custodian
+	}
+	return DueCustodian(e.Owner, legs, at)
+}
+
 // CustodyTime is the time by which custody is due. A provider may have accepted a moment early, and the one that the
 // flight is leaving must not take it back. But a handoff that is further ahead was made before the present went back.
 func (e *Entry) CustodyTime(present int64) int64 {
@@ -50,7 +59,12 @@ func (c *Handoff) prepare(s *state, party string) step {
 		if s.before4.Load() {
 			at = max(at, r.entry.CustodySince)
 		}
-		if at > present+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(s.rules.Load().regions), at) != party {
+		legs := r.slot.legsIn(s.rules.Load().regions)
+		due := r.entry.NextCustodian(legs, at)
+		if s.version() < 5 {
+			due = DueCustodian(r.entry.Owner, legs, at)
+		}
+		if at > present+ClockLead || due != party {
 			return because(WrongState, "custody is not due to pass to %s", party)
 		}
 		e := *r.entry

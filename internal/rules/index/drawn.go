@@ -48,7 +48,7 @@ func (s *state) drawHazard(e *Entry, anew bool) {
 	}
 	volumes := e.hazardSpace(drawn, present)
 	for i := range volumes {
-		volumes[i].Start, volumes[i].End = s.soonestPossible(), s.latest()+left
+		volumes[i].Start, volumes[i].End = s.soonestPossible(), s.latestBy(e)+left
 	}
 	if left <= 0 || drawn != nil && !anew && drawn.servesFor(e.State, volumes) {
 		return
@@ -56,6 +56,20 @@ func (s *state) drawHazard(e *Entry, anew bool) {
 	if p, err := geo.NewPlan(volumes); err == nil {
 		s.publishHazard(e, p)
 	}
+}
+
+// latestBy is the time from which a flight's hazard counts its life. One fast clock must not stretch every hazard
+// into tomorrow, so it takes two. But two of three clocks may have stood still in an outage, so the drone's own counts as one.
+func (s *state) latestBy(e *Entry) int64 {
+	newest := e.Places.Newest()
+	if newest == nil || s.version() < 5 {
+		return s.latest()
+	}
+	byDrone := min(newest.Dated+s.runTime()-newest.logged(), s.latestPossible())
+	if byDrone <= s.latest()+ReportLead+ClockLead {
+		return s.latest()
+	}
+	return byDrone
 }
 
 // hazardSpace returns the volumes of a flight's hazard, that of its newest place first. drawn may be nil.

@@ -20,6 +20,9 @@ const AnswerTime = 5 * second
 
 // answeredBy is a command's AnswerBy, or later if the proposer's clock may be one of the slow ones.
 func (s *state) answeredBy(by int64) int64 {
+	if s.version() >= 5 && s.places.shownTimes.Load().steppedAt != 0 { // The proposer has left that step out, and an intent has no report to refute it.
+		return max(by, s.latestPossible()+AnswerTime)
+	}
 	if latest := s.mayBe(s.clock.latest); latest > s.present()+ClockLead {
 		return max(by, latest+AnswerTime)
 	}

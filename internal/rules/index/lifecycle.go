@@ -94,6 +94,8 @@ func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
 		return &Verdict{Outcome: Repeated}
 	case e.formerlyActivatedAsFiled():
 		return &Verdict{Outcome: Repeated}
+	case s.version() >= 5 && e.State == Accepted && e.Expires <= s.soonestPossible(): // Pool time may be too far behind to have ended it.
+		return because(Gone, "the flight's plan is over: file a new one")
 	case c.IfMatch != Token{} && c.IfMatch != e.Token:
 		return wrongToken()
 	case c.Seal != e.Seal:

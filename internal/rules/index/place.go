@@ -168,6 +168,9 @@ func (p *Place) freedBy(at Fix, dated int64) bool {
 	return p.Through < dated && p.Reaches(at.Point(), float64(at.AltitudeM), dated)
 }
 
+// logged is the run time at which a report made the place.
+func (p *Place) logged() int64 { return p.lapses - placeLife }
+
 func (p *Place) doubtedBefore(dated int64) bool { return p.doubted && p.Through < dated }
 
 // Places are an entry's, in the order of logging. Versions share the list, so it is never changed in place.
@@ -201,6 +204,43 @@ func (ps Places) edited(edit func(*Place)) (next Places) {
 // unbooked returns the places as they are once their flight's plan has been changed or has gone.
 func (ps Places) unbooked() Places {
 	return ps.edited(func(p *Place) { p.since, p.due, p.within = 0, 0, 0 })
+}
+
+// rebooked is unbooked for a new plan, which goes on holding each place whose volumes it has kept.
+func (ps Places) rebooked(old, next *geo.Plan, present int64) Places {
+	return ps.edited(func(p *Place) {
+		space, from, to := p.Space, 0, p.Space.Len()
+		if p.within != 0 {
+			space, from, to = old, p.within-1, p.within
+		} else if p.fringed {
+			to--
+		}
+		p.since, p.due = geo.Always, geo.Forever
+		for j := from; j < to; j++ {
+			kept := keptAs(space, j, next, present)
+			if kept == 0 || p.Course != inPlan {
+				p.since, p.due, p.within = 0, 0, 0
+				return
+			}
+			start, end := next.Times(kept - 1)
+			p.since, p.due = max(p.since, start), min(p.due, end)
+			if p.within != 0 {
+				p.within = kept
+			}
+		}
+	})
+}
+
+// keptAs returns one more than the number of a volume of next that has begun, and has all the space of volume j of another plan. Otherwise it returns zero.
+func keptAs(other *geo.Plan, j int, next *geo.Plan, present int64) int {
+	was, box := other.Extent(j), other.Box(j)
+	return lastToEnd(next, func(i int) bool {
+		is := next.Extent(i)
+		if next.Box(i) != box || is.Start > present+ClockLead {
+			return false
+		}
+		return is.FloorM <= was.FloorM && was.CeilingM <= is.CeilingM && geo.SameOutline(other, j, next, i)
+	})
 }
 
 // misdated reports whether a place's report is dated later than a true one can be.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/space"
 )
@@ -40,10 +41,29 @@ type placeIndex struct {
 	// mu lets a read see one place give way to the next at once.
 	mu      sync.RWMutex
 	index   space.Index[placed]
-	handles map[*Place]space.Handle
+	handles map[*Place]placeHandle
 	count   atomic.Int64
 	// shownLatest is the latest possible time, as the last whole command left it.
 	shownLatest atomic.Int64
+	shownTimes  atomic.Pointer[placeTimes]
+}
+
+// placeTimes are the other times that a place is judged by.
+type placeTimes struct {
+	doubt
+	// come is state.surelyCome.
+	come int64
+}
+
+func (x *placeIndex) show(times placeTimes) {
+	if was := x.shownTimes.Load(); was == nil || *was != times {
+		x.shownTimes.Store(new(times))
+	}
+}
+
+type placeHandle struct {
+	placed
+	handle space.Handle
 }
 
 // placed is a place, and whose it is.
@@ -69,13 +89,14 @@ func (x *placeIndex) replace(old, e *Entry) {
 	defer x.mu.Unlock()
 	for _, p := range was {
 		if !slices.Contains(is, p) {
-			x.index.Remove(x.handles[p])
+			x.index.Remove(x.handles[p].handle)
 			delete(x.handles, p)
 		}
 	}
 	for _, p := range is {
 		if !slices.Contains(was, p) {
-			x.handles[p] = x.index.Insert(p.Space, placed{p, cmp.Or(e.Flight, e.ID), e.Owner})
+			whose := placed{p, cmp.Or(e.Flight, e.ID), e.Owner}
+			x.handles[p] = placeHandle{whose, x.index.Insert(p.Space, whose)}
 		}
 	}
 	x.count.Store(int64(len(x.handles)))
@@ -90,6 +111,14 @@ type placeTest struct {
 	// now is pool time. The command is answered by mayBeBy even if only one clock is right, and
 	// by is the same unless that is far past the present. by <= mayBeBy.
 	now, by, mayBeBy int64
+	// A place from before the Seq steppedAt may be as late as steppedBy, by one clock: see lone_step.go.
+	steppedAt uint64
+	steppedBy int64
+	// before, unless it is zero, leaves out the places from that Seq on.
+	before uint64
+	// come is the time by which a volume has begun.
+	come    int64
+	version versions.Pool
 	// run is run time.
 	run int64
 	// work is what the test has cost so far, which is the same at every node.
@@ -98,17 +127,25 @@ type placeTest struct {
 
 // placeTest reads the times as the last whole command left them. Only a reading of a clock moves them.
 func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest {
-	mayBeBy := max(min(answerBy, lastTime), s.places.shownLatest.Load()+AnswerTime)
-	by := min(mayBeBy, s.shownPresent.Load()+MaxForesight+AnswerTime)
-	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by, mayBeBy: mayBeBy, run: s.shownSteady.Load()}
+	times := s.places.shownTimes.Load()
+	t := &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), come: times.come, version: s.version(), run: s.shownSteady.Load()}
+	answerBy = min(answerBy, lastTime)
+	t.mayBeBy = max(answerBy, s.places.shownLatest.Load()+AnswerTime)
+	if times.steppedAt != 0 && t.version >= 5 {
+		t.steppedAt, t.steppedBy, t.mayBeBy = times.steppedAt, t.mayBeBy, max(answerBy, times.latest+AnswerTime)
+	}
+	t.by = min(t.mayBeBy, s.shownPresent.Load()+MaxForesight+AnswerTime)
+	return t
 }
 
-func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
+func (t *placeTest) booked(p *Place) bool { return p.since <= t.come && t.by < p.due }
 
 // mayBlock reports whether volume j of a place blocks a volume that overlaps it. A booked place's fringe does what its plan would, were that wider.
 func (t *placeTest) mayBlock(p placed, j int, mine geo.Extent) bool {
 	switch {
 	case p.flight == t.self, p.begins > t.run:
+		return false
+	case t.before != 0 && p.seq >= t.before:
 		return false
 	case t.booked(p.Place):
 		return p.isFringe(j) && mine.Start < p.due
@@ -129,11 +166,11 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 	near := 0
 	for i := 0; i < p.Len() && near <= maxPlacePairs; i++ {
 		mine := p.Extent(i)
-		if mine.End <= t.now || mine.Start >= t.by+placeGuard {
+		if !t.isGuarded(mine) {
 			continue
 		}
 		t.places.index.Search(p, i, 0, spaceSpan, func(found placed, j int) bool {
-			if level(mine, found.Space.Extent(j)) && p.Box(i).Meets(found.Space.Box(j)) {
+			if found.isBeside(j, p, i) {
 				near++
 				if t.mayBlock(found, j, mine) {
 					pairs = append(pairs, placePair{found, i, j})
@@ -143,10 +180,25 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 		})
 	}
 	t.work += int64(placePairWork * near)
-	slices.SortFunc(pairs, func(a, b placePair) int {
-		return cmp.Or(a.flight.Compare(b.flight), slices.Compare(a.digest[:], b.digest[:]), a.i-b.i, a.j-b.j)
-	})
-	return pairs, near <= maxPlacePairs
+	if near > maxPlacePairs {
+		return nil, false
+	}
+	slices.SortFunc(pairs, func(a, b placePair) int { return cmp.Or(a.compare(b.placed), a.i-b.i, a.j-b.j) })
+	return pairs, true
+}
+
+// isGuarded reports whether a volume has some of the time for which a place blocks.
+func (t *placeTest) isGuarded(mine geo.Extent) bool {
+	return mine.End > t.now && mine.Start < t.by+placeGuard
+}
+
+// isBeside reports whether volume j of the place meets the box and the heights of volume i of a plan.
+func (p *Place) isBeside(j int, plan *geo.Plan, i int) bool {
+	return level(plan.Extent(i), p.Space.Extent(j)) && plan.Box(i).Meets(p.Space.Box(j))
+}
+
+func (p placed) compare(other placed) int {
+	return cmp.Or(p.flight.Compare(other.flight), slices.Compare(p.digest[:], other.digest[:]))
 }
 
 // blocking is what the test finds.
@@ -166,7 +218,10 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 	}
 	p := sh.Plan
 	pairs, ok := t.pairs(p)
-	if !ok || len(pairs) == 0 {
+	if !ok && t.version >= 5 {
+		pairs, ok = t.pairsInCrowd(p)
+	}
+	if len(pairs) == 0 {
 		return blocking{crowded: !ok}
 	}
 	m, budget := geo.NewMeter(maxDraw), keepBudget
@@ -191,16 +246,22 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 		}
 	}
 	t.work += min(m.Spent(), maxDraw)
+	b.crowded = !ok && len(b.places) == 0
 	return b
 }
 
 // mustWait reports whether a place would block a plan, were the latest clock the right one.
 func (t *placeTest) mustWait(sh *shape) bool {
-	if t.mayBeBy == t.by {
+	return t.blocksBy(sh, t.mayBeBy, 0) || t.steppedAt != 0 && t.blocksBy(sh, t.steppedBy, t.steppedAt)
+}
+
+// blocksBy is the test at a later time, of the places before a Seq, or of all if that is zero.
+func (t *placeTest) blocksBy(sh *shape, by int64, before uint64) bool {
+	if by == t.by {
 		return false
 	}
 	late := *t
-	late.by = t.mayBeBy
+	late.by, late.before = by, before
 	b := late.against(sh)
 	t.work = late.work
 	return b.crowded || len(b.places) > 0

@@ -1,9 +1,13 @@
 package index
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 func TestAProposerThatDoubtsThePoolsTimeWaitsWhereADroneMayLinger(t *testing.T) {
@@ -41,4 +45,36 @@ func TestAFastClockThatTooFewContradictRefusesNoLaterFlight(t *testing.T) {
 	s.skew(0, "c")
 	s.run(5 * second)
 	s.file("b", later)
+}
+
+func TestAPlaceStaysBookedIfTheNewPlanKeepsItsVolumes(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		for _, radiusM := range []float64{200, 2000} {
+			p := newPool(t, version)
+			behind, ahead := disc(1000, 1000, 200, 0, 25*second), disc(1300, 1000, radiusM, 0, 45*second)
+			f, follower := p.fly("a", flight("f", behind, ahead)), flight("follower", disc(1150, 1000, 10, 50*second, minute))
+			p.hover(f, 1150)
+			p.must(Done, "a", flight("f", ahead).over(f))
+			p.reload()
+			require.Equal(t, gated, p.Check("b", follower).Outcome == Done)
+			ahead.FloorM = 60
+			p.must(Done, "a", flight("f", ahead).over(p.Get(f.ID)))
+			require.Equal(t, Refused, p.Check("b", follower).Outcome)
+		}
+	})
+}
+
+func TestACrowdOfDronesMakesNoPlanInvalid(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		for n := range 100 {
+			xM := float64(1000 + 3*n)
+			p.hover(p.fly("a", flight(n, slices.Repeat([]geo.Volume{disc(xM, 1000, 1, 0, minute)}, placeVolumes)...)), xM)
+		}
+		emergency := flight("emergency", slices.Repeat([]geo.Volume{disc(1150, 1000, 500, 0, hour)}, 50)...).priority(100)
+		require.Equal(t, map[bool]Outcome{false: Invalid, true: Done}[gated], p.Check("b", emergency).Outcome)
+		p.tick(minute - second)
+		v := p.must(map[bool]Outcome{false: Invalid, true: Refused}[gated], "b", emergency)
+		require.Equal(t, gated, len(v.Conflicts) > 0)
+	})
 }

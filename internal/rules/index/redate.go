@@ -7,7 +7,7 @@ import (
 )
 
 // Places count run time, so they need nothing when pool time leaps or is set back. But hazards have dates,
-// and this file draws them afresh round the new time. Plans keep their owners' times.
+// and this file draws them afresh round the new time. Plans keep their owners' times, so a flight that took off in a leap gets a hazard.
 
 // redate is for the moment at which the latest possible time goes back to now.
 func (s *state) redate(now int64) {
@@ -41,6 +41,39 @@ func (e *Entry) isDatedAfter(now int64) bool {
 		return e.State != Activated && e.StateSince > now
 	}
 	return max(e.StateSince, e.declaredAt, e.changedAt, e.landing.dated-ReportLead) > now
+}
+
+// coverFalsePlans is for the moment at which pool time is set back from leaptTo, when most clocks read now.
+//
+// A drone took off in the leap, on a plan with the only times that the pool then took. That plan now lies in the future, and
+// blocks nobody. Unless the drone has a place, its plan is all that says where it is. So a hazard holds those volumes from now.
+func (s *state) coverFalsePlans(now, leaptTo int64) {
+	mayHaveLeft := func(e *Entry) bool {
+		begins, _ := e.Plan.Span()
+		switch {
+		case e.Kind != Reservation, e.State != Activated, len(e.Places) > 0:
+			return false
+		case max(e.StateSince, e.changedAt) <= now+ClockLead: // It was cleared by the true time.
+			return false
+		}
+		return now < begins && begins <= leaptTo+HazardLife
+	}
+	for _, id := range s.idsOf(mayHaveLeft) {
+		r := s.row(id)
+		var volumes []geo.Volume
+		for _, v := range r.entry.Plan.Volumes() {
+			v.Start = s.clock.now // Pool time has stood still since the clocks were corrected, so the drone may be further on.
+			volumes = appendDuring(volumes, v, v.Start, v.End-(leaptTo-now))
+		}
+		p, err := geo.NewPlan(volumes)
+		if err != nil {
+			continue
+		}
+		s.publishHazardAt(r.entry, p, s.clock.now)
+		if r.entry.isFlight() {
+			s.follow(r, s.restated(r.entry, Nonconforming), nil, byIndex)
+		}
+	}
 }
 
 // coverIntent holds from now on the volumes that an intent had at the false date. It does so

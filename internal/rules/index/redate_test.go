@@ -127,3 +127,24 @@ func TestAHazardThatWasDeclaredInAShortLeapComesBackWithTheTime(t *testing.T) {
 	})
 	require.True(t, s.refusesAt(1700, 1000))
 }
+
+func TestAFlightThatTookOffInALeapIsHeldOnceTimeIsSetBack(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		s := newSeats(t, version)
+		before := s.fly("a", flight("before", disc(7000, 1000, 30, hour, 2*hour)))
+		var f *Entry
+		s.leap(hour, func() {
+			f = s.fly("a", flight("f", pad(hour, hour+15*minute)))
+			s.intend(Activated, disc(3000, 1000, 30, hour, hour+15*minute))
+			s.fly("a", flight("tomorrow", disc(5000, 1000, 30, 24*hour, 25*hour)))
+		})
+		require.Equal(t, gated, s.Get(f.ID).State == Nonconforming)
+		require.Equal(t, Activated, s.Get(before.ID).State)
+		for _, held := range []bool{gated, gated, false} {
+			require.Equal(t, held, s.refusesAt(1000, 1000))
+			require.Equal(t, held, s.refusesAt(3000, 1000))
+			require.False(t, s.refusesAt(5000, 1000))
+			s.run(10 * minute)
+		}
+	})
+}

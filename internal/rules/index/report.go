@@ -63,7 +63,7 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	}
 	left := e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
 	if own != 0 {
-		c.judgeInPlan(e, r, left, when, s.shownNow.Load())
+		c.judgeInPlan(e, r, left, when, s.places.shownTimes.Load().come)
 	}
 	if !r.OnGround && r.blur != (Blur{}) {
 		c.judgeBlur(e.Plan, r)
@@ -114,7 +114,7 @@ func comesNear(p *geo.Plan, r Report, when int64) bool {
 }
 
 // judgeInPlan chooses the place of a report from inside the plan. That is the volume which holds it and
-// ends last, and those near by that have begun and last until the place is renewed. now is pool time.
+// ends last, and those near by that have begun by now and end no sooner. Any that ends sooner is behind the drone.
 func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	plan, stand := e.Plan, longestStand
 	if r.GivesBack {
@@ -134,7 +134,7 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	for i := range plan.Len() {
 		start, end := plan.Times(i)
 		switch {
-		case i == own, start > min(when, now), end < due:
+		case i == own, start > min(when, now), end < plan.Extent(own).End:
 		case !plan.Box(i).Meets(around), c.OnPad && !geo.SameOutline(plan, i, plan, own):
 		case mayCopy(plan, append(c.Volumes, i)):
 			c.Volumes = append(c.Volumes, i)

@@ -123,7 +123,7 @@ func newState() *state {
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{},
 		alarms: newAlarms((*Entry).alarm), dues: newAlarms((*Entry).due), timers: newAlarms((*Entry).timer),
-		places: placeIndex{handles: map[*Place]space.Handle{}}, deeded: map[ID]*account{},
+		places: placeIndex{handles: map[*Place]placeHandle{}}, deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
 		trails: btree.NewBTreeGOptions(byID, options), trailEnds: newAlarms((*Entry).trailEnd),
@@ -142,6 +142,7 @@ func (s *state) publish() {
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
 	s.places.shownLatest.Store(s.latestPossible())
+	s.places.show(placeTimes{s.doubt(), s.surelyCome()})
 	s.shownFloor.Store(s.fence.floor)
 	s.shownSeq.Store(s.seq)
 }

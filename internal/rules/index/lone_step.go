@@ -1,0 +1,41 @@
+package index
+
+// Three providers run, and one's clock is set two days ahead. Too few are left to contradict it, so the latest
+// possible time goes with it. If everything went by that, one clock would shut its rivals' operators out.
+//
+// But that clock's own stopwatch measured no such time, and the two others have run on unbroken. The only true story
+// with that log is that all three machines slept, and two have yet to notice. So a lone step still protects whatever
+// was in the air before it. It does not count against credentials, or against a place that has been logged since.
+
+// doubt is how late it may be.
+type doubt struct {
+	// latest is the latest possible time, less any lone step.
+	latest int64
+	// steppedAt is the Seq of that step, or zero.
+	steppedAt uint64
+}
+
+func (s *state) doubt() doubt {
+	whole, onTime := doubt{latest: s.latestPossible()}, s.present()+ClockLead
+	if whole.latest <= onTime || s.before4.Load() {
+		return whole
+	}
+	recent := s.recentWatches(s.rules.Load().charter)
+	var stepped watches
+	for _, w := range recent {
+		if !w.borneOut || max(unstepped(w), w.counted) > onTime { // It has restarted or paused, so there may have been an outage.
+			return whole
+		}
+		if w.stepped > 0 {
+			stepped = append(stepped, w)
+		}
+	}
+	const itselfAndTwo = 3
+	if len(stepped) != 1 || len(recent.since(brokeAt(stepped[0]))) < itselfAndTwo {
+		return whole
+	}
+	return doubt{max(s.present(), recent.ranked(unstepped).reachedBy(1)), stepped[0].brokeAt}
+}
+
+// LatestLikely is LatestPossible, less a step ahead that one clock has made alone.
+func (x *Index) LatestLikely() int64 { return x.state.Load().places.shownTimes.Load().latest }
