@@ -72,8 +72,12 @@ func edgeOfReach(p *geo.Plan, far Fix) Fix {
 			from, leastM = nearest, apartM
 		}
 	}
-	part := func(steps int) int { return int(int64(steps) * HazardReachM / max(leastM, HazardReachM)) }
-	return Fix{wrapped(from.Lng + part(wrapped(far.Lng-from.Lng))), from.Lat + part(far.Lat-from.Lat), far.AltitudeM}
+	for range 2 { // A distance across the world is only rough, so the first result is measured again.
+		apartM := max(1, int64(geo.DistanceM(from.Point(), far.Point())))
+		part := func(steps int) int { return int(int64(steps) * min(apartM, HazardReachM) / apartM) }
+		far.Lng, far.Lat = wrapped(from.Lng+part(wrapped(far.Lng-from.Lng))), from.Lat+part(far.Lat-from.Lat)
+	}
+	return far
 }
 
 // nearestIn returns the position in a box that is nearest to another.

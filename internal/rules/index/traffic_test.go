@@ -127,7 +127,7 @@ func (g *traffic) housekeeping() Command {
 func (g *traffic) record(n int) (log []logged, verdicts []*Verdict) {
 	for range n {
 		party, c := g.next()
-		log = append(log, logged{party, Encode(c)})
+		log = append(log, logged{party, g.Encode(c)})
 		verdicts = append(verdicts, g.send(party, c))
 	}
 	return log, verdicts
