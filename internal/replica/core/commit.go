@@ -10,7 +10,7 @@ package core
 //   - certified once so many seats hold it that every majority includes two of
 //     them, and so an honest one: four of five, which must be settled (commit_settled.go);
 //   - committed without that once a majority holds it, and each of the other seats is excused
-//     (commit_excuse.go). The seats of a bare majority must have given notice (seat_notice.go).
+//     (commit_excuse.go). In pool version 4 they must also have given notice (seat_version4.go).
 //
 // The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
 // So has one that changes the roster (seat_departed.go, commit_forfeit.go).

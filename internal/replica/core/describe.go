@@ -112,11 +112,11 @@ func (c *Core) waiting() string {
 	case len(silent) > 0 && c.holders.areAllSilent():
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes, and the pool names no other holder"
 	case len(silent) > 0:
-		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes" + c.seating.whyNotWithout()
+		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
 	case c.seating.recovery.lacks != "":
 		return c.seating.recovery.lacks
-	case c.seating.giving.state == noticeAsked && !c.reads.served() && len(c.seating.mirrors(false)) > 0 && c.reads.isHeard():
-		return "a fourth provider or " + strings.Join(c.seating.mirrors(false), ", ") + ", to witness that this seat counts toward a bare majority"
+	case len(c.seating.awaitedKeepers()) > 0:
+		return "a fourth provider or " + strings.Join(c.seating.awaitedKeepers(), ", ") + ", to witness that this seat counts toward a bare majority"
 	case c.holders.waiting() != "":
 		return c.holders.waiting()
 	case c.commits.awaitsCopy():

@@ -8,7 +8,7 @@ package core
 // forgotten votes and acknowledgements, and has three ways back:
 //
 //   - with a leader, it claims the seat under a new id, which has promised nothing (this file);
-//   - with none, it hears from every node that may matter (seat_recover.go, seat_absent.go, seat_without.go);
+//   - with none, it hears from every node that may matter (seat_recover.go, seat_absent.go);
 //   - after a clean stop, its siblings vouch for its disk (seat_farewell.go).
 //
 // A claim swaps the party's seat through Raft's joint consensus, in two entries: one that starts

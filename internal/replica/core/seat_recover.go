@@ -16,7 +16,7 @@ import (
 // It may have forgotten votes and acknowledgements. Each of those that mattered
 // is on a majority of seats' disks, and only a minority are damaged. Its own disk
 // may be too old to say who the seats are, so it hears from every listed node, but
-// for those that seat_absent.go, seat_without.go or holders_return.go spares:
+// for those that seat_absent.go or holders_return.go spares:
 //
 //  1. It asks each for its term, and picks a target term above them all, and above any that it may have promised.
 //  2. Each moves to that term, which voids anything still under way from older
@@ -206,7 +206,7 @@ func (st *seating) spares(silent, seated []string, floor ledger.Point) bool {
 	if st.Witnessed {
 		return st.holders.vouch(silent, floor)
 	}
-	return st.TrustDisk || st.mayGoWithout(silent, seated) || st.nothingIsHidden(silent)
+	return st.TrustDisk || st.mayGoWithout(silent, seated)
 }
 
 // chooseTargetAgain runs when the pool has opened an era, which the target must be in.

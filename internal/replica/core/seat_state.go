@@ -17,7 +17,7 @@ package core
 //	any         unproved   it learns that its node has since run on another disk
 //	any         mirror     the seat has moved to another node
 //
-// A node in any state may also be leaving (seat_leave.go), and one that votes may have given notice (seat_notice.go).
+// A node in any state may also be leaving (seat_leave.go).
 type seatState string
 
 const (

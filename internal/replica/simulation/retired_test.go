@@ -35,7 +35,7 @@ func TestARetiredNodeIsNoWitnessOfAMoveWhileASeatLacksIt(t *testing.T) {
 			n.crash(false)
 		}
 	}
-	w.run(time.Second) // for the seats to give notice to their rivals
+	w.run(time.Second)
 	a.crash(false)
 	b.hears = func(from *node, env *wire.Envelope) bool {
 		if claim := env.Claim; len(claim) > 0 {

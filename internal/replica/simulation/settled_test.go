@@ -39,14 +39,14 @@ func TestALiarAndAMovedSeatDoNotCertifyOneSkyTwice(t *testing.T) {
 				old, b, c, d := rest[0], w.nodesOf(rest[1].party), w.nodesOf(rest[2].party), w.nodesOf(rest[3].party)
 				heir, hub := w.byName[old.party+"1"], []*node{old, w.byName[old.party+"2"]}
 				w.groups(allBut(w.all, heir))
-				w.run(2 * time.Second) // for the old holder to give notice to its rivals
+				w.run(2 * time.Second)
 				x := newTwins(w, liarsSeat.party, 2)
 				twin, firstSide := []*node{liarsSeat.twin}, slices.Concat(x.copies[0], b, []*node{heir})
 
 				w.groups(slices.Concat(firstSide, c), hub, d)
 				require.True(t, w.runUntil(5*time.Second, func() bool { return heir.status().Voter }))
 				w.run(onFirstBranch)
-				liarsSeat.twin.trustDisk = true // It has no mirrors, and says that it has given notice.
+				liarsSeat.twin.trustDisk = true
 				start(twin)
 				if onFirstBranch > time.Second { // After so long, nodes serve again only once three seats hear each other.
 					twin = slices.Concat(twin, d)

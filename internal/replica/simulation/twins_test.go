@@ -136,10 +136,9 @@ func TestTwins(t *testing.T) {
 	})
 }
 
-// Providers of three nodes give notices, and a copy that could give none would fork nothing.
 func TestTwinsWithMirrorsForkThePool(t *testing.T) {
 	w := newPool(t, 1, fifteen)
-	w.run(2 * time.Second) // The notices of the first start end.
+	w.run(2 * time.Second)
 	x := newTwins(w, w.leader().party, 2)
 	x.deal(func(party string) int {
 		return slices.IndexFunc(x.honest, func(n *node) bool { return n.party == party }) * 2 / len(x.honest)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -48,6 +50,8 @@ type shape struct {
 	roundTrip      time.Duration
 	trusted        bool
 	certifiedOnly  bool
+	// version is the pool version in which it begins, if that is not the newest.
+	version versions.Pool
 	// beatStep has all nodes beat together, as they do where their clocks agree.
 	beatStep time.Duration
 }
@@ -99,6 +103,7 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 	var err error
 	w.charter, err = charter.New("simulation", max(s.roundTrip, time.Millisecond), providers)
 	require.NoError(t, err)
+	w.charter.SetInForce(cmp.Or(s.version, versions.Newest))
 	w.newest, w.roster = w.charter, w.rosterOf(w.charter)
 	w.origin = ledger.Origin("simulation", w.roster)
 	for _, n := range w.all {
@@ -109,7 +114,7 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 
 // stamp completes a message that a test has made up.
 func (w *world) stamp(env *wire.Envelope) *wire.Envelope {
-	env.Version, env.Origin = wire.Version, w.origin
+	env.Version, env.Origin = cmp.Or(env.Version, uint32(w.charter.InForce())), w.origin
 	return env
 }
 

@@ -914,7 +914,7 @@ func (x *Status) GetSlow() []string {
 	return nil
 }
 
-// Notice is a party's last word on whether its seat may count toward a bare majority.
+// Notice is a party's last word on whether its seat may count toward a bare majority. Only pool version 4 has them.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`

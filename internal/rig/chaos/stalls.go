@@ -164,7 +164,6 @@ func (c *cluster) noteSound(statuses map[*pool.Node]*client.Status) {
 
 // due lists the sound nodes that must clear flights under the present faults. Each is in touch
 // with a majority of sound seats that are in touch with each other, and likewise in its book.
-// The seats of a bare majority must be able to give notice.
 func (c *cluster) due() (nodes []*pool.Node) {
 	apart := func(a, b *pool.Node) bool {
 		there, back := c.condition(a, b), c.condition(b, a)
@@ -175,10 +174,9 @@ func (c *cluster) due() (nodes []*pool.Node) {
 			return c.sound[o] == nil || !part(c.sound[o]) || apart(n, o)
 		}), apart))
 	}
-	noticing := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return !c.canGiveNotice(n, apart) })
 	for _, n := range c.pool.Nodes {
 		own := c.pool.NodesOf(n.Provider)
-		decides := 2*reaches(n, c.pool.Nodes, votes) > len(c.providers)+1 || 2*reaches(n, noticing, votes) > len(c.providers)
+		decides := 2*reaches(n, c.pool.Nodes, votes) > len(c.providers)
 		if c.sound[n] != nil && decides && 2*reaches(n, own, votesInBook) > min(3, len(own)) {
 			nodes = append(nodes, n)
 		}

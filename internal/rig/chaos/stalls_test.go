@@ -68,7 +68,7 @@ func TestWhichNodesMustClearFlights(t *testing.T) {
 		"one failed link":        {cut: [2]string{"a", "b"}, due: 15},
 		"two seats":              {harmed: []string{"a1", "b1"}, due: 13},
 		"a zone":                 {harmed: []string{"a1", "b1", "c2", "d2", "e2"}, due: 10},
-		"nobody keeps a notice":  {harmed: []string{"a1", "a2", "b1", "b2", "c2"}},
+		"two seats, and mirrors": {harmed: []string{"a1", "a2", "b1", "b2", "c2"}, due: 8},
 		"three seats":            {harmed: []string{"a1", "b1", "c1"}},
 		"two nodes of one book":  {harmed: []string{"a2", "a3"}, due: 12},
 		"two seats, and one cut": {harmed: []string{"a1", "b1"}, cut: [2]string{"c", "d"}},

@@ -5,7 +5,7 @@
 // A witness is a third place that knows whether that can be so.
 //
 //	book_test.go     the pool witnesses which nodes of a book hold every confirmed write
-//	seats_test.go    other nodes witness that a seat may count in a decision of only three
+//	seats_test.go    in pool version 4, other nodes witness that a seat may count in a decision of only three
 //	budgets_test.go  the outages that no design can end, for each budget of old disks
 //
 // The largest searches run with AIRPACT_LONG=1, and need 17 GB of memory.

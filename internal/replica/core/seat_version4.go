@@ -1,10 +1,13 @@
 package core
 
-// This file has a seat give notice before it helps a bare majority to decide anything.
+// This file holds the notices of pool version 4. Delete it once the oldest supported version is 5.
 //
-// Three seats clear a flight, and the power fails. One of them stays down, and the other two come back
-// with old disks, so no seat that answers knows of the flight. A recovery would have to fear that whenever a
-// seat is absent. But if no node has heard a notice, every decision had a seat to spare (seat_without.go).
+// Release 89deb96 lets a recovery go without a silent seat if nobody has heard a notice from that seat, which
+// it takes to mean that the seat helped no bare majority to decide anything. This program never goes without a
+// seat (journal/every-seat-answers.md). But it gives and keeps notices for as long as that release may be in the pool.
+//
+// At the gate a node falls silent on notices, and ends none. So to a node that has missed the gate, either
+// a seat to spare holds the gate, or the notices of the bare majority that passed it stand for good.
 //
 //  1. A notice is given once two of the seat's mirrors have synced it, or so many rivals that one of them is
 //     outside any bare majority with this seat. A rival keeps it at its seat, or at two of its mirrors.
@@ -110,9 +113,12 @@ func (st *seating) storeNotices(s *wire.State) {
 	}
 }
 
-// givesNotices reports whether a party has the mirrors for that.
+// usesNotices reports whether any node of this log may rely on them.
+func (st *seating) usesNotices() bool { return !st.Notary.Trusted && st.view.PoolVersion < 5 }
+
+// givesNotices reports whether a party must, and has the mirrors for that.
 func (st *seating) givesNotices(party string) bool {
-	return !st.Notary.Trusted && slices.ContainsFunc(st.view.Roster.Parties, func(p ledger.Party) bool {
+	return st.usesNotices() && slices.ContainsFunc(st.view.Roster.Parties, func(p ledger.Party) bool {
 		return p.ID == party && len(p.Nodes) > fewestKeepers
 	})
 }
@@ -120,7 +126,7 @@ func (st *seating) givesNotices(party string) bool {
 // keepNotice takes a party's word. A rival's that has ended need not be stored, since that rival's own nodes have it.
 func (st *seating) keepNotice(party string, n notice) {
 	k := &st.notices
-	if n <= k.heard[party] {
+	if n <= k.heard[party] || !st.usesNotices() {
 		return
 	}
 	k.heard, k.stored, k.changed = maps.Clone(k.heard), nil, true
@@ -159,6 +165,9 @@ func (st *seating) needNotice() {
 }
 
 func (st *seating) describeNotice(p *peer, s *wire.Status) {
+	if !st.usesNotices() {
+		return
+	}
 	own := st.notices.synced[st.peers.party]
 	s.Notice, s.NoticeGiven = uint64(own), st.giving.state == noticeGiven && own == st.giving.notice
 	if theirs := st.notices.synced[p.party]; theirs.stands() {
@@ -175,7 +184,7 @@ func (st *seating) onNotice(p *peer) {
 }
 
 func (st *seating) advanceNotices() {
-	if st.Notary.Trusted {
+	if !st.usesNotices() {
 		return
 	}
 	st.endNotice()
@@ -269,7 +278,7 @@ func (st *seating) beatNotice() {
 		g.mirroredAt = max(g.mirroredAt, st.now)
 	}
 	switch {
-	case st.Notary.Trusted || st.member == 0:
+	case !st.usesNotices() || st.member == 0:
 	case st.now-g.mirroredAt > st.timing.timeout: // Not sooner, since a power cut takes nodes one by one.
 		st.needNotice()
 	case !st.election.led() && !st.termIsNear(st.term+ledger.TermStep):
@@ -295,6 +304,15 @@ func (st *seating) mirrors(able bool) (names []string) {
 	return names
 }
 
+// awaitedKeepers names the mirrors for whose want this seat holds up a bare majority.
+func (st *seating) awaitedKeepers() []string {
+	asks := st.usesNotices() && st.giving.state == noticeAsked
+	if !asks || st.reads.served() || !st.reads.isHeard() {
+		return nil
+	}
+	return st.mirrors(false)
+}
+
 // decided is the second rule. It returns the highest value that a majority has reached, with a
 // seat to spare or after notice. said returns the status in which a peer gave its value.
 func (st *seating) decided(value func(ledger.Seat) uint64, said func(*peer) *wire.Status) uint64 {
@@ -312,7 +330,7 @@ func (st *seating) decided(value func(ledger.Seat) uint64, said func(*peer) *wir
 		s := said(p)
 		to = one(st.reads.valid(s.GetEcho())) * s.GetEcho()
 		switch {
-		case !st.givesNotices(seat.Party):
+		case !st.givesNotices(seat.Party), p.speaks >= 5: // One that has passed the gate gives no more.
 			return 0, to
 		case s.GetNoticeGiven() && notice(s.Notice) == p.given.notice:
 			return p.given.round, to
@@ -336,7 +354,7 @@ func (st *seating) decided(value func(ledger.Seat) uint64, said func(*peer) *wir
 
 // noticed returns how much of what a bare majority holds may be committed. A peer that has committed an entry has seen the notices.
 func (cm *commitRule) noticed(held uint64) uint64 {
-	if held <= cm.commit || held <= reached(cm.view.Seats, unnoticed, cm.acknowledgedAt) {
+	if !cm.seating.usesNotices() || held <= cm.commit || held <= reached(cm.view.Seats, unnoticed, cm.acknowledgedAt) {
 		return held
 	}
 	cm.seating.needNotice()
@@ -351,7 +369,7 @@ func (cm *commitRule) noticed(held uint64) uint64 {
 
 // termIsNear is the third rule. This seat counts as having reached the term, since it does so before it promises.
 func (st *seating) termIsNear(term uint64) bool {
-	if len(st.view.Seats.Current) < fewestToGoWithout || term <= st.committed().Term+maxPromiseLead {
+	if !st.usesNotices() || len(st.view.Seats.Current) < fewestToGoWithout || term <= st.committed().Term+maxPromiseLead {
 		return true
 	}
 	return term <= maxPromiseLead+st.decided(func(seat ledger.Seat) uint64 {
@@ -363,4 +381,40 @@ func (st *seating) termIsNear(term uint64) bool {
 		}
 		return 0
 	}, func(p *peer) *wire.Status { return p.status })
+}
+
+// lastRoster returns the newest version that this node knows, plus one if an unapplied entry may change it.
+func (st *seating) lastRoster() uint64 {
+	return st.known.Version + one(st.commits.nextRoster(st.log.last().Index) != 0)
+}
+
+// noticesHeard returns each party's last notice that this node, or any that has answered its recovery, knows of.
+func (st *seating) noticesHeard() map[string]notice {
+	heard := maps.Clone(st.notices.heard)
+	for _, p := range st.peers.list {
+		if st.answered(p.name) == nil {
+			continue
+		}
+		for _, n := range p.status.Notices[:min(len(p.status.Notices), len(st.known.Parties))] {
+			heard[n.GetParty()] = max(heard[n.GetParty()], notice(n.GetNotice()))
+		}
+	}
+	return heard
+}
+
+// recoverNotices has a seat that ends its recovery keep the notices that it may have kept before. No
+// index that a liar names outlasts the first new entry, and any notice that has ended lies within the floor.
+func (st *seating) recoverNotices(floor ledger.Point) {
+	heard := st.noticesHeard()
+	for _, party := range st.known.Parties {
+		if n := heard[party.ID]; n.stands() {
+			st.keepNotice(party.ID, min(n, noticeAfter(floor.Index)))
+		}
+	}
+}
+
+func (st *seating) describeToRecovery(s *wire.Status) {
+	if st.usesNotices() {
+		s.Notices, s.Roster = st.notices.stored, st.lastRoster()
+	}
 }
