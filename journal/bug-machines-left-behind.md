@@ -8,6 +8,8 @@
 
 **Fix.** A recovery [hears from every seat](every-seat-answers.md). That also restores the budget of an old disk at every mirror.
 
-**Cost.** A power cut everywhere waits for a seat that stays down. It needs no gate, but holds only once no seat runs 89deb96.
+That was not the whole kind. A node also lacks a tenure if it missed the recovery as a mirror, or has lost its disk since. In the simulation, two seats lost their disks in turn while the mover was down, caught up, and later made a majority with its first machine. So a node that begins to vote now takes over its peers' tenures, on the word of a sibling or two rivals. One rival's word would let a liar have an honest seat ignored.
 
-**Test.** `TestMachinesThatWereLeftBehindMakeNoMajorityWithASeatThatWasAway`, and `TestARecoveryWaitsForTheOnlySeatThatHasTheLastAnswers` for the budget.
+**Cost.** A power cut everywhere waits for a seat that stays down. Statuses to a node that may be about to vote carry the tenures, in a field that 89deb96 ignores. Neither rule needs the gate, but they hold only once no seat runs 89deb96.
+
+**Test.** `TestMachinesThatWereLeftBehindMakeNoMajorityWithASeatThatWasAway`, and `TestARecoveryWaitsForTheOnlySeatThatHasTheLastAnswers` for the budget. The second case has `TestSeatsThatHaveLostTheirDisksStillTurnAwayAMachineThatWasLeftBehind` and `TestOneRivalCannotHaveANewSeatTurnAwayAnHonestOne`. `model/tenures.pml` finds each case when its rule is taken out. It has moves and lost disks, and no liar.

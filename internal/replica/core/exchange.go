@@ -179,6 +179,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.catchUp.describeFollowing(p, s)
 	c.catchUp.describeHistory(p, s)
 	c.seating.describeRecovery(p, s)
+	c.seating.describeTenures(p, s)
 	c.seating.describeFarewell(p, s)
 	c.seating.describeNotice(p, s)
 	c.holders.describe(p, s)

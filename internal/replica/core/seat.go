@@ -167,6 +167,7 @@ func (st *seating) becomeMember(member, vote uint64, floor ledger.Point) {
 	}
 	if member != 0 {
 		st.farewell = farewell{}
+		st.inheritTenures()
 	}
 	st.reads.forgetOwnAnswers()
 	st.TrustDisk = st.TrustDisk && member == 0

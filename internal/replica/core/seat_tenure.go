@@ -10,6 +10,11 @@ package core
 // It also shows the sender the later tenure, which then returns as after a reboot. Only the seat's
 // own key can make a tenure's seal, so no rival can unseat it with a tenure that it has made up.
 //
+// A node may have missed a recovery as a mirror, or have lost its disk since. So as it begins to vote, it
+// takes over the tenures that its peers keep, on the word of a sibling or of two rivals.
+//
+// model/tenures.pml checks the rules.
+//
 // Invariants:
 //
 //   - A recovery ends only once every node that it hears from has synced its tenure.
@@ -23,6 +28,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -106,18 +112,58 @@ func (st *seating) keepTenure(p *peer, says *wire.Tenure) {
 	}
 	if kept == nil || says.Member != kept.Member || says.Term != kept.Term || says.Seal != kept.Seal {
 		kept = &keptTenure{Tenure: &wire.Tenure{Node: p.name, Member: says.Member, Term: says.Term, Seal: says.Seal}}
-		t.kept[p.name], t.stored = kept, nil
-		for _, name := range slices.Sorted(maps.Keys(t.kept)) {
-			if st.needless(t.kept[name]) {
-				delete(t.kept, name)
-			} else {
-				t.stored = append(t.stored, t.kept[name].Tenure)
-			}
-		}
+		st.storeTenure(kept)
 	}
 	if p.status.GetTargetTerm() != 0 && kept.syncAt == 0 && st.every(&p.tenureSyncedAt, st.timing.heartbeat) {
 		kept.syncAt = st.now
 		st.write(Write{Sync: true})
+	}
+}
+
+// storeTenure has a tenure go with every later write, in place of its node's last.
+func (st *seating) storeTenure(kept *keptTenure) {
+	t := &st.tenures
+	t.kept[kept.Node], t.stored = kept, nil
+	for _, name := range slices.Sorted(maps.Keys(t.kept)) {
+		if st.needless(t.kept[name]) {
+			delete(t.kept, name)
+		} else {
+			t.stored = append(t.stored, t.kept[name].Tenure)
+		}
+	}
+}
+
+// describeTenures is for a peer that has no vote. A mirror that this seat serves can get one only if this seat goes.
+func (st *seating) describeTenures(p *peer, s *wire.Status) {
+	staysMirror := p.status.GetDelegate() && !st.leaving && st.listed(st.Notary.Node)
+	if p.status.GetMember() == 0 && !staysMirror {
+		s.Tenures = st.tenures.stored
+	}
+}
+
+// keptAt returns the tenure of a seat, as a peer says that it keeps it, or nil.
+func keptAt(p *peer, seat ledger.Seat) *wire.Tenure {
+	tenures := p.status.GetTenures()
+	for _, tenure := range tenures[:min(len(tenures), maxSeatNodes)] {
+		if tenure.GetMember() == seat.Member && tenure.Node == seat.Node {
+			return tenure
+		}
+	}
+	return nil
+}
+
+// inheritTenures runs as this node gets a member id, before that is stored.
+func (st *seating) inheritTenures() {
+	for _, seat := range st.view.Seats.All() {
+		term := st.commits.believed(func(p *peer) uint64 { return keptAt(p, seat).GetTerm() })
+		switch kept := st.tenures.kept[seat.Node]; {
+		case seat.Node == st.Notary.Node || term == 0 || term > st.term:
+		case kept != nil && kept.Member >= seat.Member && kept.Term >= term:
+		default:
+			witness := slices.IndexFunc(st.peers.list, func(p *peer) bool { return keptAt(p, seat).GetTerm() == term })
+			seal := keptAt(st.peers.list[witness], seat).Seal
+			st.storeTenure(&keptTenure{Tenure: &wire.Tenure{Node: seat.Node, Member: seat.Member, Term: term, Seal: seal}})
+		}
 	}
 }
 

@@ -155,10 +155,9 @@ func TestThreeSoundSeatsClearFlightsWhateverBecomesOfTheOtherNodes(t *testing.T)
 		"a fourth returns for a moment": func(w *world) {
 			w.run(2 * time.Second)
 			powerOff(w.pick("c2"))
-			w.cutBetween("d", w.byName["c0"])
 			start(w.pick("d"))
-			require.True(w.t, w.runUntil(10*time.Second, func() bool { return len(w.byName["c0"].seats().Outgoing) > 0 }))
-			powerOff(w.pick("d"))
+			require.True(w.t, w.runUntil(10*time.Second, func() bool { return w.leader().status().Moving }))
+			w.stopParty("d")
 		},
 		"a dead provider is removed": func(w *world) {
 			start(w.pick("e")) // so that its seat is the one that moved last

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 // moveToStandby stops nodes, which next start on other machines with copies of their disks.
@@ -49,4 +53,53 @@ func TestMachinesThatWereLeftBehindMakeNoMajorityWithASeatThatWasAway(t *testing
 			w.requireWhole()
 		})
 	}
+}
+
+// Both have caught up since, so only one provider's disk is harmed at the end.
+func TestSeatsThatHaveLostTheirDisksStillTurnAwayAMachineThatWasLeftBehind(t *testing.T) {
+	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	goBack := moveToStandby(w.pick("a"))
+	w.cutPower()
+	w.startAll()
+	w.requireWhole()
+	w.stopParty("a")
+	w.run(2 * time.Second)
+	for _, n := range w.pick("b c") {
+		n.wipe()
+		n.start()
+		require.True(t, w.runUntil(10*time.Second, func() bool { return n.status().Voter }))
+		w.run(time.Second)
+	}
+	w.stopParty("b")
+	w.stopParty("c")
+	w.startParty("a")
+	w.requireProgress(10*time.Second, w.running())
+
+	powerOff(w.running())
+	w.run(time.Second)
+	goBack()
+	start(w.pick("a b c"))
+	w.requireNoService(5 * time.Second)
+	w.startAll()
+	w.requireWhole()
+}
+
+func TestOneRivalCannotHaveANewSeatTurnAwayAnHonestOne(t *testing.T) {
+	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar, victim, newcomer := w.byName["e0"], w.byName["a0"], w.byName["b0"]
+	w.cutPower()
+	w.startAll()
+	w.requireWhole()
+	forged := &wire.Tenure{Node: victim.name, Member: memberOf(victim), Term: victim.status().Term}
+	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.Tenures = []*wire.Tenure{forged, forged}
+		}
+		return env
+	}
+	newcomer.wipe()
+	newcomer.start()
+	w.requireWhole()
+	powerOff(w.pick("d e"))
+	w.requireProgress(10*time.Second, w.running())
 }

@@ -390,6 +390,7 @@ type Status struct {
 	Notices           []*Notice              `protobuf:"bytes,113,rep,name=notices,proto3" json:"notices,omitempty"`                                              // for a recovering receiver: all that the sender stores
 	Roster            uint64                 `protobuf:"varint,114,opt,name=roster,proto3" json:"roster,omitempty"`                                               // for a recovering receiver: the newest version, plus one if the sender's log may change it
 	Slow              []string               `protobuf:"bytes,115,rep,name=slow,proto3" json:"slow,omitempty"`                                                    // for the sender's own mirror: the parties whose seats it finds slow
+	Tenures           []*Tenure              `protobuf:"bytes,130,rep,name=tenures,proto3" json:"tenures,omitempty"`                                              // for a receiver that may be about to vote: those that the sender keeps
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -910,6 +911,13 @@ func (x *Status) GetRoster() uint64 {
 func (x *Status) GetSlow() []string {
 	if x != nil {
 		return x.Slow
+	}
+	return nil
+}
+
+func (x *Status) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
 	}
 	return nil
 }
@@ -2985,7 +2993,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\x8d\x11\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xc1\x11\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -3071,7 +3079,8 @@ const file_wire_proto_rawDesc = "" +
 	"noticeKept\x121\n" +
 	"\anotices\x18q \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12\x16\n" +
 	"\x06roster\x18r \x01(\x04R\x06roster\x12\x12\n" +
-	"\x04slow\x18s \x03(\tR\x04slow\"6\n" +
+	"\x04slow\x18s \x03(\tR\x04slow\x122\n" +
+	"\atenures\x18\x82\x01 \x03(\v2\x17.airpact.replica.TenureR\atenures\"6\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06notice\x18\x02 \x01(\x04R\x06notice\"\x80\x01\n" +
@@ -3310,50 +3319,51 @@ var file_wire_proto_depIdxs = []int32{
 	8,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
 	8,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
 	4,  // 18: airpact.replica.Status.notices:type_name -> airpact.replica.Notice
-	7,  // 19: airpact.replica.Holding.recoveries:type_name -> airpact.replica.Recovery
-	9,  // 20: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	15, // 21: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	14, // 22: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	9,  // 23: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 24: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	14, // 25: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 26: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 27: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	12, // 28: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 29: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 30: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	15, // 31: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	14, // 32: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	14, // 33: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	9,  // 34: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	19, // 35: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	20, // 36: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	16, // 37: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	21, // 38: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 39: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	12, // 40: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	12, // 41: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 42: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	24, // 43: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	24, // 44: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	25, // 45: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	2,  // 46: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
-	6,  // 47: airpact.replica.Ledger.holdings:type_name -> airpact.replica.Holding
-	21, // 48: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	26, // 49: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 50: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	14, // 51: airpact.replica.State.head:type_name -> airpact.replica.Head
-	23, // 52: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 53: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	8,  // 54: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	4,  // 55: airpact.replica.State.notices:type_name -> airpact.replica.Notice
-	21, // 56: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	17, // 57: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	1,  // 19: airpact.replica.Status.tenures:type_name -> airpact.replica.Tenure
+	7,  // 20: airpact.replica.Holding.recoveries:type_name -> airpact.replica.Recovery
+	9,  // 21: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	15, // 22: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	14, // 23: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	9,  // 24: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 25: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	14, // 26: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 27: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 28: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	12, // 29: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 30: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 31: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	15, // 32: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	14, // 33: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	14, // 34: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	9,  // 35: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	19, // 36: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	20, // 37: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	16, // 38: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	21, // 39: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 40: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	12, // 41: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	12, // 42: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 43: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	24, // 44: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	24, // 45: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	25, // 46: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	2,  // 47: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	6,  // 48: airpact.replica.Ledger.holdings:type_name -> airpact.replica.Holding
+	21, // 49: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	26, // 50: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 51: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	14, // 52: airpact.replica.State.head:type_name -> airpact.replica.Head
+	23, // 53: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 54: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	8,  // 55: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	4,  // 56: airpact.replica.State.notices:type_name -> airpact.replica.Notice
+	21, // 57: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	17, // 58: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

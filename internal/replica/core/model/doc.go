@@ -6,6 +6,7 @@
 //	absent.pml    whom it may go without
 //	departed.pml  when it may go without a seat whose node has left the roster
 //	farewell.pml  how siblings vouch for a seat that stopped cleanly
+//	tenures.pml   who turns away a machine that a seat has left behind
 //	move.pml      a seat that moves while leaders change
 //
 // The folder rivals models a lying provider, moves one that hides the moves of seats, and removals one that hides a removal.

@@ -39,7 +39,7 @@ func search(t *testing.T, file, definitions string) string {
 	}
 	run("spin -D" + strings.ReplaceAll(definitions, " ", " -D") + " -a " + file)
 	run("cc -w -DSAFETY -DNOREDUCE -o pan pan.c " + optimize)
-	return run("./pan -n -m1000 " + tableBits)
+	return run("./pan -n -m100000 " + tableBits)
 }
 
 func TestTheRuleIsSafe(t *testing.T) {
@@ -117,4 +117,9 @@ func TestASeatMayMoveWhileLeadersChange(t *testing.T) {
 func TestARecoveryMayGoWithoutADepartedSeat(t *testing.T) {
 	effort.NeedsFull(t)
 	requireVerdicts(t, "departed.pml", []string{"SEATS=3", "SEATS=4", "SEATS=5"}, []string{"COUNT_PAST", "COUNT_SELF", "HEARSAY", "TWO_LEAVE"})
+}
+
+func TestEveryMajorityTurnsAwayAMachineThatWasLeftBehind(t *testing.T) {
+	effort.NeedsFull(t)
+	requireVerdicts(t, "tenures.pml", []string{"AS_BUILT"}, []string{"WITHOUT_SEAT", "NO_INHERITING"})
 }
