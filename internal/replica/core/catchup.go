@@ -211,7 +211,7 @@ func (cu *catchUp) onFeed(p *peer, w *wire.Feed) {
 	if !cu.compareFeed(p, w) {
 		return
 	}
-	if !cu.takeOffer(w.Entries) {
+	if !cu.takeOffer(w.Entries) || cu.offersOtherThan(p.commit) {
 		if cu.now-cu.chosenAt > cu.timing.trip && !p.clash.seen { // A source on another branch is given up instead.
 			cu.follow(p) // something was lost: ask again from the commit point
 		}
@@ -294,6 +294,14 @@ func (cu *catchUp) isOffered(p ledger.Point) bool {
 	offered := cu.offered
 	return len(offered) > 0 && p.Index >= offered[0].Index && p.Index-offered[0].Index < uint64(len(offered)) &&
 		offered[p.Index-offered[0].Index].Point == p
+}
+
+// offersOtherThan reports whether another entry is offered in the place of one that the source has committed.
+// A new leader may replace entries that were fed early. If the message with their replacement is lost, the next
+// still fits by its numbers, and is chained to the old ones. No vouch could then match again.
+func (cu *catchUp) offersOtherThan(commit ledger.Point) bool {
+	within := commit.Index > cu.commit && commit.Index <= cu.commit+uint64(len(cu.offered))
+	return within && !cu.isOffered(commit)
 }
 
 // vouchByCheckpoint counts the signers of a certificate in the log as having vouched.

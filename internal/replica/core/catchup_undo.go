@@ -57,7 +57,13 @@ func (cu *catchUp) heeds(p *peer) bool {
 	if cu.leftFor.Index == 0 {
 		return p.held.Term >= cu.leftFor.Term || p.commit.Term >= cu.leftFor.Term
 	}
-	return !behind(p.commit, cu.leftFor)
+	return !behind(p.commit, cu.leftFor) || cu.returnedTo(p.commit)
+}
+
+// returnedTo reports whether a later term has put a commit back into this log. The branch for which a node left
+// may lose in its turn. If the first branch gave the node its seat, nothing more may be committed until it applies that again.
+func (cu *catchUp) returnedTo(commit ledger.Point) bool {
+	return cu.log.last().Term > cu.leftFor.Term && commit.Index > cu.commit && cu.log.has(commit)
 }
 
 // contradicts reports whether a point cannot be in the same log as this node's committed entries.

@@ -41,6 +41,8 @@ type commitRule struct {
 	memory   memory
 	// forfeitedAt is a removal that those who stay cannot certify by themselves, or zero (commit_forfeit.go).
 	forfeitedAt uint64
+	// unsharedRemoval is the last such removal that this start has applied, until a rival calls it certified, or zero.
+	unsharedRemoval uint64
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
 }
@@ -114,6 +116,7 @@ func (cm *commitRule) advanceCommit() {
 	if cm.catchUp.fetching || cm.certified == last.Index {
 		return
 	}
+	cm.joinForfeit()
 	if cm.raft != nil && last.Term == cm.term {
 		cm.countAcknowledgements()
 	}

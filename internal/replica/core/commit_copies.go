@@ -39,10 +39,14 @@ func (cm *commitRule) synced() uint64 { return min(cm.commit, cm.writer.held.Ind
 func (cm *commitRule) storedCommit(stored *wire.State) uint64 {
 	commit := min(stored.Commit, cm.log.last().Index)
 	mayHaveBeenSole := cm.copies.required && (cm.sole() || cm.log.lastSeatChange() != 0)
-	if mayHaveBeenSole && cm.member == 0 && slices.Contains(cm.seating.seatNodes(), cm.Notary.Node) {
-		return cm.lastEndOfMove(commit)
+	if !mayHaveBeenSole || cm.member != 0 || !slices.Contains(cm.seating.seatNodes(), cm.Notary.Node) {
+		return commit
 	}
-	return commit
+	end := cm.lastEndOfMove(commit)
+	if end == 0 && cm.view.Seats.OfNode(cm.Notary.Node).Member == 0 {
+		return commit // It was still joining, so it has stored only what a mirror may, and may have the last copy of that.
+	}
+	return end
 }
 
 // lastEndOfMove returns the last entry up to an index that ends a move, which takes two seats, or zero.

@@ -14,6 +14,7 @@ package core
 //
 //   - A forfeit outlasts a restart and a rebuild. Only a log that is certified as far as the removal ends it.
 //   - A node that skips the removal, by a snapshot, takes the forfeit over from the peers that it believes.
+//   - A provider does not certify on once all its rivals have forfeited.
 
 import (
 	"slices"
@@ -31,7 +32,34 @@ func (cm *commitRule) noteRemovals(old *ledger.Roster) {
 	}
 	staying := slices.DeleteFunc(slices.Clone(parties), func(party string) bool { return !roster.Has(party) })
 	if !ledger.CertifyTheirRemoval(len(staying), len(parties)) {
+		cm.unsharedRemoval = cm.view.Applied.Index
 		cm.forfeit(cm.view.Applied.Index)
+	}
+}
+
+// joinForfeit is for the only provider that saw a removal certified. Its word convinces nobody, so the rest have
+// forfeited for good. If it certified on, it would count on seats that no longer check elections as it does, and a
+// newcomer might hear of the forfeit from one rival alone, and refuse the pool's leaders. So it forfeits what follows.
+func (cm *commitRule) joinForfeit() {
+	removal := cm.unsharedRemoval
+	switch {
+	case removal == 0 || cm.forfeited():
+		return
+	case cm.view.Applied.Index < cm.commit: // It may have more rivals by now.
+		return
+	case slices.ContainsFunc(cm.peers.list, func(p *peer) bool { return p.party != cm.peers.party && p.status.GetCertified() >= removal }):
+		cm.unsharedRemoval = 0
+		return
+	}
+	rivals := slices.DeleteFunc(slices.Clone(cm.view.Seats.Current), func(seat ledger.Seat) bool {
+		return seat.Party == cm.peers.party || !cm.view.Roster.Has(seat.Party)
+	})
+	mayYetCertify := func(seat ledger.Seat) bool {
+		p := cm.peers.byName[seat.Node]
+		return p == nil || p.status.GetForfeitedAt() < removal
+	}
+	if len(rivals) > 0 && !slices.ContainsFunc(rivals, mayYetCertify) {
+		cm.forfeit(cm.certified + 1)
 	}
 }
 

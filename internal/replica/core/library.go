@@ -131,6 +131,10 @@ func (c *Core) enterRole(rd *raft.Ready) bool {
 		c.term, c.vote = ledger.NextTerm(c.Notary.Node, c.term)-1, 0
 		c.restartRaft()
 		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+		if c.raft.BasicStatus().RaftState == raft.StateFollower {
+			// It has declined, for a change of seats that is committed and not yet applied. A seat stands again only once its term is stored.
+			c.write(Write{Sync: true})
+		}
 		return false
 	case rd.RaftState == raft.StateLeader && !c.leading():
 		if !c.election.mayOpen() {

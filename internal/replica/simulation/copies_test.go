@@ -123,3 +123,42 @@ func storeCommit(t *testing.T, fs vfs.FS, commit uint64) {
 	state.Version, state.Commit = 1, commit
 	require.NoError(t, errors.Join(store.Append(ledger.Encode(&state), nil, true), store.Close()))
 }
+
+// The newcomer has the only copy of the last entries, and cannot lead unless it knows that its claim is committed.
+func TestTheOnlySeatLosesItsDiskAsASecondJoinsAndThePowerFails(t *testing.T) {
+	t.Parallel()
+	for name, trusted := range map[string]bool{"a book": true, "a pool": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: 1, nodes: 1, roundTrip: 30 * time.Millisecond, trusted: trusted})
+			seat := w.all[0]
+			w.admit(seat, "b")
+			newcomer := w.byName["b0"]
+			require.True(t, w.runUntil(5*time.Second, func() bool { return newcomer.up() && len(newcomer.seats().Outgoing) > 0 }))
+			w.groups()
+			w.run(time.Second)
+			require.NotEmpty(t, newcomer.seats().Outgoing)
+			w.cutPower()
+			seat.wipe()
+			clear(w.cut)
+			w.startAll()
+			w.requireWhole()
+		})
+	}
+}
+
+// It commits the move again by itself, and cannot apply it without a copy. So the library drops its campaign half way.
+func TestTheOnlySeatStandsAgainAfterItRestartsAsASecondJoins(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 1, nodes: 1, roundTrip: 30 * time.Millisecond})
+	seat := w.all[0]
+	w.admit(seat, "b")
+	require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Moving }))
+	w.groups()
+	stored := seat.stored
+	seat.write() // so that the newcomer's log will be too short to win
+	require.True(t, w.runUntil(time.Second, func() bool { return seat.stored > stored }))
+	seat.crash(false)
+	seat.start()
+	w.run(time.Second)
+	clear(w.cut)
+	w.requireWhole()
+}

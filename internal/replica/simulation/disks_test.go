@@ -54,6 +54,14 @@ func (n *node) silent() bool {
 	return n.silentAt != 0 && n.silentAt <= n.w.now && n.w.now < n.diskUntil
 }
 
+// excusesSending is excuses for a source of a snapshot. One that gave up its whole log, for a fork,
+// after it was chosen has no snapshot until it has caught up again.
+func (n *node) excusesSending(err error) {
+	if emptied := n.discarded && !n.caughtUp; !emptied || !errors.Is(err, disk.ErrNoSnapshot) {
+		n.excuses(err)
+	}
+}
+
 // excuses fails the test on any error that the node's disk does not explain.
 // A node that cannot read an entry is asked for a snapshot, which it may not have.
 func (n *node) excuses(err error) {

@@ -181,3 +181,57 @@ func TestASeatThatHasForfeitedHelpsNobodyToCertify(t *testing.T) {
 	require.Empty(t, wiped.status().Waiting)
 	w.requireMajorityOnly(wiped)
 }
+
+// removeSeenByOne returns a pool whose leader alone has had the last acknowledgements of those that it removed.
+func removeSeenByOne(t *testing.T, s shape, restarts bool) (w *world, witness *node) {
+	w = newPool(t, 1, inVersion4(s)) // in which no acknowledgement is signed
+	witness, rest := w.leader(), w.followers()
+	gone, stay := rest[:len(rest)/2], rest[len(rest)/2:]
+	for _, n := range gone {
+		w.cutBetween(n.party, slices.DeleteFunc(w.members(), func(m *node) bool { return m.party == witness.party || m.party == n.party })...)
+	}
+	if restarts {
+		witness.hears = func(*node, *wire.Envelope) bool { return !witness.hasApplied(w.charter.Version + 1) }
+		w.after(2*time.Second, func() {
+			witness.crash(false)
+			witness.hears = nil
+			witness.start()
+		})
+	}
+	w.removeAll(witness, gone...)
+	w.run(time.Second)
+	require.Greater(t, witness.status().Certified, stay[0].status().Certified)
+	return w, witness
+}
+
+func TestTheOnlyProviderThatSawARemovalCertifiedForfeitsWithTheRest(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		parties, nodes int
+		restarts       bool
+	}{{3, 1, false}, {3, 1, true}, {3, 2, false}, {5, 1, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, witness := removeSeenByOne(t, shape{parties: c.parties, nodes: c.nodes, roundTrip: 30 * time.Millisecond}, c.restarts)
+			w.requireMajorityOnly(w.members()...)
+			require.Contains(t, witness.status().Waiting, "a successor")
+		})
+	}
+}
+
+// A newcomer that has skipped the removal takes over the forfeit only on two rivals' word.
+func TestNewcomersJoinAndElectAfterOneProviderAloneSawARemovalCertified(t *testing.T) {
+	effort.NeedsFull(t)
+	w, witness := removeSeenByOne(t, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond}, false)
+	founders := w.members()
+	w.compacting()
+	for _, newcomer := range []string{"f", "g"} {
+		w.admit(witness, newcomer)
+		w.requireWhole()
+	}
+	for _, n := range slices.Concat(founders, founders) { // so that each is away from an election
+		n.crash(false)
+		w.requireProgress(10*time.Second, w.members())
+		n.start()
+		w.requireWhole()
+	}
+}

@@ -144,13 +144,15 @@ func (x *nemesis) vouchForDisks() {
 		for _, m := range append(gone, n) {
 			m.crash(false)
 		}
+		n.trustedInDoubt = n.wasSetBack
 		// No disk that was wiped or put back may be trusted. Damage is noted by party, so that leaves out other parties' disks.
 		if sound := slices.DeleteFunc(slices.Clone(gone), func(m *node) bool { return x.damaged[m.party] && m.party != n.party }); x.damaged[n.party] && len(sound) > 0 {
 			furthest := slices.MaxFunc(sound, func(a, b *node) int { return slices.Compare(a.lastStored(), b.lastStored()) })
-			n.fs, n.mark = furthest.copyDisk(true), mark{}
+			n.fs, n.mark, n.trustedInDoubt = furthest.copyDisk(true), mark{}, false
 		}
 		n.trustDisk = true
 		n.start()
+		n.trustedInDoubt = false
 	}
 }
 

@@ -147,7 +147,7 @@ func (j *judge) alarmed(n *node, a core.Alarm) {
 	// To a seat, a leader whose links lose batches looks like one that censors.
 	// A snapshot that is signed under another charter is refused, and no one is blamed.
 	lapsed := a.Kind == core.AlarmBadSnapshot && a.Party == "" && n.w.newest != n.w.charter
-	mistrusted := n.bad && strings.HasPrefix(a.Message, "--trust-disk is ignored")
+	mistrusted := (n.bad || n.trustedInDoubt) && strings.HasPrefix(a.Message, "--trust-disk is ignored")
 	if !j.dishonest && a.Kind != core.AlarmCensorship && !lapsed && !mistrusted {
 		require.FailNow(n.w.t, "an alarm among honest nodes", "%s: %s", n.name, a.Message)
 	}

@@ -163,3 +163,34 @@ func TestKnownIssueACertifiedAnswerReadsMajorityAfterEveryNodeIsKilled(t *testin
 	}
 	known.Issue(t, !wentBack, "the node that said certified says majority")
 }
+
+// The last snapshot has two signatures, and one of those keys is now void. Nobody can sign another without a majority of seats.
+func TestKnownIssueALostDiskAsASeatIsRetiredStopsAPoolOfThree(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+	leader, retired, lost := w.leader(), w.followers()[0], w.followers()[1]
+	w.stopParty(lost.party)
+	w.compacting()
+	w.retire(leader, retired)
+	require.True(t, w.runUntil(time.Second, func() bool { return leader.hasApplied(w.charter.Version + 1) }))
+	retired.crash(false)
+	// The retired node's sibling would count as a second signer, if it could send that snapshot.
+	for _, n := range append(w.nodesOf(lost.party), w.byName[retired.party+"1"]) {
+		n.wipe()
+		n.saved = w.newest
+		n.start()
+	}
+	known.Issue(t, w.serves(leader), "every listed node runs, and %s waits for %s", lost.name, lost.status().Waiting)
+}
+
+// The charter lists three providers, so one rival's word is too little, and the newcomer has nothing to add to it.
+func TestKnownIssueALostDiskAsAProviderIsReplacedStopsAPoolOfThree(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, gone, lost := w.leader(), w.followers()[0], w.followers()[1]
+	w.removeAll(leader, gone)
+	w.admit(leader, "f")
+	require.True(t, w.runUntil(time.Second, func() bool { return lost.hasApplied(w.charter.Version + 2) }))
+	lost.wipe()
+	lost.saved = w.newest
+	start(w.members())
+	known.Issue(t, w.serves(leader), "every listed node runs, and %s waits for %s", lost.name, lost.status().Waiting)
+}

@@ -47,6 +47,10 @@ type node struct {
 	undos       int
 	undoneAfter uint64 // the most that it called certified at an undo
 	stored      uint64 // the last entry that any of its disks has had
+	// trustedInDoubt is set while it starts with --trust-disk after damage, for want of a sound copy. It may rightly refuse.
+	trustedInDoubt bool
+	// wasSetBack is set from when its disk is wiped or put back until it has caught up.
+	wasSetBack bool
 	*process
 	drive
 
@@ -69,6 +73,7 @@ type process struct {
 	tasks       []func()
 	wakeAt      time.Duration
 	caughtUp    bool
+	discarded   bool // it began by setting its disk aside
 	barriers    []barrier
 	uncertified []shown          // what its machine has applied, and it does not yet call certified
 	trail       *charter.Charter // a newer one than saved, on a peer's word
@@ -90,7 +95,7 @@ func (n *node) start() {
 	n.saved = cmp.Or(n.saved, w.newest)
 	x, err := index.New(w.charter)
 	require.NoError(w.t, err)
-	p := &process{machine: &machine{Index: x, n: n}}
+	p := &process{machine: &machine{Index: x, n: n}, discarded: n.resume != nil && n.resume.Discard}
 	random := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
 	var boot core.Boot
 	cfg := host.Config{
@@ -214,6 +219,7 @@ func (n *node) do(event func(*core.Core)) {
 	if !n.bad && !p.caughtUp && p.core.CaughtUp() { // A disk that may fail has upkeep for this.
 		p.caughtUp = true
 		require.NoError(w.t, p.host.CaughtUp())
+		n.wasSetBack = false
 	}
 	if resume := out.Resume; resume != nil {
 		n.later(time.Second, func() {
@@ -344,9 +350,9 @@ func (n *node) sendSnapshot(f core.Fetch, q host.Question, to *node) []byte {
 	case n.mender != nil:
 		n.excuses(n.mender.SendSnapshot(&out, q))
 	case n.up() && f.Party != "":
-		n.excuses(n.host.SendSnapshot(&out, to.party, q))
+		n.excusesSending(n.host.SendSnapshot(&out, to.party, q))
 	case n.up():
-		n.excuses(n.host.SendSnapshot(&out, "", q))
+		n.excusesSending(n.host.SendSnapshot(&out, "", q))
 	}
 	stream := out.Bytes()
 	if n.serves != nil && len(stream) > 0 {

@@ -99,6 +99,7 @@ func (x *nemesis) harmMirrors() {
 
 // setBack gives a stopped node an empty disk or an old one.
 func (x *nemesis) setBack(n *node) {
+	n.wasSetBack = true
 	n.fs = vfs.NewCrashableMem()
 	if backup := x.backups[n]; backup != nil && x.percent(70) {
 		n.fs = backup
