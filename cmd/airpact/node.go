@@ -44,7 +44,7 @@ It takes a renewed certificate by itself, and ignores SIGHUP.`,
 	flags.BoolVar(&options.TrustDisk, "trust-disk", false,
 		"vote without proof that the disk is current; if it has lost writes, acknowledged reservations can be lost too")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
-		"cut a damaged log short where no peer can repair it, or skip an entry that panics; acknowledged reservations can be lost")
+		"cut a damaged log short where no peer can repair it, skip an entry that panics, or resume after most seats have lost their disks; acknowledged reservations can be lost")
 	flags.StringVar(&options.Blame, "blame", "",
 		"end a fork whose proof is lost, by naming the provider that caused it; naming an honest one can lose certified reservations")
 	flags.StringVar(&options.ClockOffsetFile, "clock-offset-file", "", "for fault runs: add the duration in this file, such as -24h, to the clock")

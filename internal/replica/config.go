@@ -110,7 +110,8 @@ type Config struct {
 	// that is known to lack entries only with AcceptLoss.
 	TrustDisk bool
 	// AcceptLoss is an administrator's word to drop damaged records that no peer has, even if they were
-	// committed, and to void an entry that panics, even if it may have been applied. It holds for one start.
+	// committed, to void an entry that panics, even if it may have been applied, and to resume although
+	// a majority of seats have lost entries. It holds for one start.
 	AcceptLoss bool
 	// BeforeLoss, if set, is called before the replica acts on AcceptLoss, which it does not if that fails.
 	BeforeLoss func() error

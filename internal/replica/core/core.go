@@ -33,6 +33,8 @@ type Config struct {
 	CertifiedRoster uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node, unless its disk is Lacking.
 	TrustDisk bool
+	// AcceptLoss lets the pool resume although this seat is one of a bare majority whose disks are Lacking.
+	AcceptLoss bool
 	// VacateAfter replaces the silence after which a party loses its seat, so that a simulation meets vacancies often. It may be zero.
 	VacateAfter time.Duration
 	// ChangesRoster reports whether applying a command could change the roster. It may be nil (seat_departed.go).
@@ -114,7 +116,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.election.start()
 	c.reads.start()
 	c.catchUp.start()
-	c.seating.start(state)
+	c.seating.start(boot)
 	c.holders.start(boot)
 	c.rosterChanged()
 	c.seating.loadNotices(state)

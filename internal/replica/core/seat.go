@@ -48,6 +48,8 @@ type seating struct {
 	// markedID is the id, if any, with which this start began on the mark's word.
 	series, markedID uint64
 	leaving          bool
+	// lacking is Boot.Lacking, until the node has caught up or its loss is accepted (seat_loss.go).
+	lacking bool
 	// reliefEnds is when a leaving node stays after all, or zero if it is really stopping.
 	reliefEnds time.Duration
 	logged     seatState
@@ -59,7 +61,9 @@ func (st *seating) checkInvariants() {
 	assert(st.member == 0 || st.farewell.note == nil, "a node with a farewell note does not vote")
 }
 
-func (st *seating) start(stored *wire.State) {
+func (st *seating) start(boot Boot) {
+	stored := boot.State
+	st.lacking = boot.Lacking && !st.AcceptLoss
 	st.series, st.markedID = stored.Series, stored.Member
 	st.tenures.load(stored)
 	st.claim.nonce = st.newNonce()
@@ -71,6 +75,7 @@ func (st *seating) beat() {
 	st.beatFarewell()
 	st.beatSeat()
 	st.beatVacancy()
+	st.beatLoss()
 	st.beatRecovery()
 	st.beatNotice()
 	st.logState()

@@ -3,6 +3,7 @@ package core
 // This file is how a seat returns when there is no leader.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -170,7 +171,7 @@ func (st *seating) advanceRecovery() {
 		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && st.spares(silent, seated, floor)
 	}
 	if complete {
-		r.lacks = st.lacksHistory(floor)
+		r.lacks = cmp.Or(st.lacksHistory(floor), st.lacksAnswers(floor))
 	}
 	switch {
 	case !complete || st.catchUp.fetching || r.lacks != "":
@@ -228,6 +229,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 	if p.status.GetRecovering() {
 		s.SeatsAt, s.SeatNodes, s.Departed = st.lastSeats(), st.seatNodes(), st.departed()
 		s.SyncedTenure, s.Moves = st.syncedTenure(p), st.commits.uncertifiedMoves()
+		st.describeLoss(s)
 		st.describeToRecovery(s)
 	}
 }

@@ -39,6 +39,7 @@ type node struct {
 	taskTakes   time.Duration // what each step of its machine takes, beyond the usual
 	savesLate   bool          // it has yet to save the charters that it applies
 	trustDisk   bool
+	acceptLoss  bool
 	quiet       bool  // it is given no writes
 	served      bool  // it has been ready
 	twin        *node // a copy, which gets what cannot reach this node
@@ -115,7 +116,7 @@ func (n *node) start() {
 	p.core = core.New(core.Config{
 		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep, Witnessed: w.trusted,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
-		VacateAfter:   w.vacateAfter,
+		VacateAfter: w.vacateAfter, AcceptLoss: n.acceptLoss,
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil

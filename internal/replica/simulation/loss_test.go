@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAPoolWhoseMajorityHasLostItsDisksWaitsForAnAdministrator(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		parties               int
+		moved, reboot, accept bool
+	}{
+		{parties: 5, accept: true},
+		{parties: 5, reboot: true},
+		{parties: 3, moved: true, reboot: true, accept: true},
+		{parties: 2, accept: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newPatientPool(t, 1, shape{parties: c.parties, nodes: 2, roundTrip: time.Millisecond})
+			if c.moved {
+				w.moveEverySeat()
+			}
+			lost := append([]*node{w.leader()}, w.followers()[:c.parties/2]...)
+			for _, n := range allBut(w.all, lost...) {
+				n.crash(c.reboot)
+			}
+			w.requireProgress(10*time.Second, lost)
+			powerOff(lost)
+			w.run(time.Second)
+			copies := w.copyDisks()
+			for _, n := range lost {
+				n.wipe()
+			}
+			w.startAll()
+			w.requireNoService(8 * time.Second)
+			require.Contains(t, lost[0].status().Waiting, "--accept-loss")
+
+			lost[0].crash(true)
+			if c.accept {
+				lost[0].acceptLoss, w.judge.mayFork, w.judge.beyondBudget = true, true, true
+			} else {
+				copies.putBack(lost[0])
+			}
+			lost[0].start()
+			w.requireWhole()
+		})
+	}
+}
