@@ -127,7 +127,7 @@ func (n *node) openIndex() (err error) {
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
-		ChangesRoster: index.Recharters,
+		ChangesRoster: index.Recharters, Removes: n.index.Removes,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -91,6 +91,9 @@ type Config struct {
 	// ChangesRoster, if set, reports whether applying a command could change the roster. With
 	// it, seats that have rebooted need not wait for one whose node has left the roster.
 	ChangesRoster func(command []byte) bool
+	// Removes, if set, returns the parties that a batch would take out of the roster if it were applied next. With
+	// it, a bare majority waits for slow seats that must certify their own removal. It must be safe on any goroutine.
+	Removes func(commands [][]byte) []string
 	// Blame names a party that an administrator holds to have forked the log. It is then
 	// barred from leading, as if the fork had been proved.
 	Blame string

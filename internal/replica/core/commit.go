@@ -13,7 +13,7 @@ package core
 //     (commit_excuse.go). In pool version 4 they must also have given notice (seat_version4.go).
 //
 // The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
-// So has one that changes the roster (seat_departed.go, commit_forfeit.go).
+// So has one that changes the roster (seat_departed.go, commit_forfeit.go, commit_removal.go).
 //
 // A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
 // two rivals, for either. In a trusted log a majority certifies, once the holders are among it (holders.go). Where there is one seat, an
@@ -39,6 +39,7 @@ type commitRule struct {
 	copies   copies
 	settling settling
 	memory   memory
+	removals removals
 	// forfeitedAt is a removal that those who stay cannot certify by themselves, or zero (commit_forfeit.go).
 	forfeitedAt uint64
 	// unsharedRemoval is the last such removal that this start has applied, until a rival calls it certified, or zero.
@@ -60,6 +61,7 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.tiers.position = stored.CertifiedPosition
 	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves, holdersHidden: true}
 	cm.memory.soundIn, cm.forfeitedAt = stored.SoundIn, stored.ForfeitedAt
+	cm.removals = removals{proof: stored.RemovalProof, words: map[string]*wire.Acknowledgement{}}
 	cm.excuses.until = map[uint64]uint64{}
 }
 
@@ -161,6 +163,9 @@ func (cm *commitRule) countAcknowledgements() {
 		if !cm.excused(seat) {
 			held = min(held, cm.acknowledgedAt(seat))
 		}
+	}
+	if removal := cm.awaitedRemoval(held); removal != 0 {
+		held = removal - 1
 	}
 	cm.commitTo(cm.noticed(cm.witnessed(cm.beforeUnknownRoster(held))))
 }

@@ -97,7 +97,7 @@ func (cm *commitRule) beatExcuses() {
 		return cm.excused(seat) || cm.acknowledgedAt(seat) >= x.awaited
 	})
 	canVote := func(seat ledger.Seat) bool { return cm.voter(seat) != nil && cm.alive(cm.voter(seat)) }
-	if slices.ContainsFunc(slow, canVote) && cm.suspectLeader() {
+	if slices.ContainsFunc(slow, canVote) && !cm.awaitsRemoval() && cm.suspectLeader() {
 		return
 	}
 	for _, seat := range slow {

@@ -6,7 +6,7 @@ package core
 // side is then a pool of three, and looks just like one that has lost two providers for good. If three
 // could certify, both sides would. So a node that applies such a removal forfeits the tier: it certifies
 // nothing, and its seat helps nobody else to, until it learns that the earlier seats certified the removal.
-// They do so at once if they are up. If they are gone, only a successor certifies again.
+// They do so if they are up (commit_removal.go). If they are gone, only a successor certifies again.
 //
 // ledger.CertifyTheirRemoval says which removals forfeit, and model/removals checks it for pools of every size.
 //
@@ -26,15 +26,20 @@ func (cm *commitRule) forfeited() bool { return cm.forfeitedAt > cm.certified }
 
 // noteRemovals runs when an entry has changed the roster, before any count by the new one.
 func (cm *commitRule) noteRemovals(old *ledger.Roster) {
-	parties, roster := cm.settling.parties, cm.view.Roster
-	if !slices.ContainsFunc(parties, func(party string) bool { return old.Has(party) && !roster.Has(party) }) {
-		return
-	}
-	staying := slices.DeleteFunc(slices.Clone(parties), func(party string) bool { return !roster.Has(party) })
-	if !ledger.CertifyTheirRemoval(len(staying), len(parties)) {
+	gone := slices.DeleteFunc(slices.Clone(cm.settling.parties), func(party string) bool { return !old.Has(party) || cm.view.Roster.Has(party) })
+	if cm.needsLeavers(gone) {
 		cm.unsharedRemoval = cm.view.Applied.Index
+		cm.gatherProof()
 		cm.forfeit(cm.view.Applied.Index)
 	}
+}
+
+// needsLeavers reports whether those that stay are too few to certify the removal of some parties.
+func (cm *commitRule) needsLeavers(leavers []string) bool {
+	parties := cm.settling.parties
+	leaves := func(party string) bool { return slices.Contains(leavers, party) }
+	staying := slices.DeleteFunc(slices.Clone(parties), func(party string) bool { return leaves(party) || !cm.view.Roster.Has(party) })
+	return slices.ContainsFunc(parties, leaves) && !ledger.CertifyTheirRemoval(len(staying), len(parties))
 }
 
 // joinForfeit is for the only provider that saw a removal certified. Its word convinces nobody, so the rest have
@@ -44,6 +49,8 @@ func (cm *commitRule) joinForfeit() {
 	removal := cm.unsharedRemoval
 	switch {
 	case removal == 0 || cm.forfeited():
+		return
+	case cm.removals.proof.GetChange().GetIndex() == removal: // It can convince them.
 		return
 	case cm.view.Applied.Index < cm.commit: // It may have more rivals by now.
 		return

@@ -74,7 +74,7 @@ func (cm *commitRule) certifiedID(member uint64) bool {
 }
 
 func (cm *commitRule) storeSettling(s *wire.State) {
-	s.SoundIn, s.ForfeitedAt = cm.memory.soundIn, cm.standingForfeit()
+	s.SoundIn, s.ForfeitedAt, s.RemovalProof = cm.memory.soundIn, cm.standingForfeit(), cm.removals.proof
 	if s.Doubts = cm.settling.doubts; cm.settling.partiesAt != cm.view.Seats.At+1 {
 		s.CertifiedParties, s.CertifiedMoves = cm.settling.parties, cm.settling.through
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	VacateAfter time.Duration
 	// ChangesRoster reports whether applying a command could change the roster. It may be nil (seat_departed.go).
 	ChangesRoster func(command []byte) bool
+	// Removes returns the parties that a batch would take out of the roster if it were applied next. It may be nil (commit_removal.go).
+	Removes func(commands [][]byte) []string
 	// Witnessed says that this is a trusted log whose caller takes each Output.Petition to the pool.
 	Witnessed bool
 }
@@ -305,6 +307,7 @@ func (c *Core) Flush() *Output {
 	}
 	c.releaseWithheld()
 	c.holders.advance()
+	c.commits.signChange()
 	c.commits.advanceCommit()
 	c.commits.advanceCopies()
 	c.seating.advanceNotices()
@@ -367,6 +370,7 @@ func (c *Core) beat() {
 	c.seating.beat()
 	c.order.beat()
 	c.commits.beatExcuses()
+	c.commits.beatProof()
 	c.election.watchCommits()
 	c.catchUp.beatCheckpoint()
 }

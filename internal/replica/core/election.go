@@ -376,7 +376,8 @@ func (el *election) watchCommits() {
 	if el.leader == nil {
 		return
 	}
-	committed := el.commit >= el.awaited || el.holders.delays(el.awaited) || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
+	delayed := el.holders.delays(el.awaited) || el.commits.awaitsRemoval()
+	committed := el.commit >= el.awaited || delayed || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
 		return p.commit.Index >= el.awaited && p.party != el.leader.party
 	})
 	if !committed && el.counts() && el.led() && !el.diskStalled() && !el.backlogged() {

@@ -175,6 +175,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.describeRest(p, s)
 	c.commits.describeSettling(s)
 	c.commits.describeMemory(p, s)
+	c.commits.describeRemoval(p, s)
 	c.election.describeFork(p, s)
 	c.catchUp.describeFollowing(p, s)
 	c.catchUp.describeHistory(p, s)
@@ -213,6 +214,7 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		c.commits.doubtAll(s.Doubts)
 	}
 	c.seating.onNotice(p)
+	c.commits.onRemovalStatus(p)
 	c.reads.onRounds(p, old)
 	c.catchUp.onFollowRequest(p)
 	c.catchUp.onVouch(p, vouch{p.commit, s.Certified, s.CertifiedPosition})

@@ -72,6 +72,7 @@ type limits struct {
 	probes                                       int // answers to the leader that ask for entries again, in this heartbeat
 	badProofAt, badForkAt, endorsedAt, claimedAt time.Duration
 	certificatesAt, conflictAt, seatMovedAt      time.Duration
+	removalProofAt                               time.Duration
 	certificates                                 int
 	lastBatch                                    uint64 // the index of the party's latest batch
 	snapshots                                    int    // being sent to it

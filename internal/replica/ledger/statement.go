@@ -70,6 +70,12 @@ func (n Notary) Vacancy(c *wire.Claim) Statement {
 	return n.statement("vacancy", []uint64{c.SeatsAt}, []byte(c.Vacates))
 }
 
+// Acknowledgement states that a seat has synced a change of the roster.
+func (n Notary) Acknowledgement(a *wire.Acknowledgement) Statement {
+	change, held := PointOf(a.GetChange()), PointOf(a.GetHeld())
+	return n.statement("acknowledgement", []uint64{change.Term, change.Index, held.Term, held.Index, a.GetSeats()}, change.Chain[:], held.Chain[:])
+}
+
 // Sign signs as this node.
 func (n Notary) Sign(s Statement) *wire.Signature {
 	if n.Trusted {

@@ -36,6 +36,14 @@ func (m *machine) Apply(party string, prepared any) any {
 	return verdict
 }
 
+func (m *machine) removes(numbered [][]byte) []string {
+	var commands [][]byte
+	for _, command := range numbered {
+		commands = append(commands, command[min(8, len(command)):])
+	}
+	return m.Removes(commands)
+}
+
 // judge sees everything, and fails the test at the first broken promise.
 type judge struct {
 	history  map[uint64]ledger.Point

@@ -117,6 +117,7 @@ func (n *node) start() {
 		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep, Witnessed: w.trusted,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
 		VacateAfter: w.vacateAfter, AcceptLoss: n.acceptLoss,
+		Removes:       p.machine.removes,
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil

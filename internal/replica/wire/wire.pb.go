@@ -391,6 +391,8 @@ type Status struct {
 	Roster            uint64                 `protobuf:"varint,114,opt,name=roster,proto3" json:"roster,omitempty"`                                               // for a recovering receiver: the newest version, plus one if the sender's log may change it
 	Slow              []string               `protobuf:"bytes,115,rep,name=slow,proto3" json:"slow,omitempty"`                                                    // for the sender's own mirror: the parties whose seats it finds slow
 	Tenures           []*Tenure              `protobuf:"bytes,130,rep,name=tenures,proto3" json:"tenures,omitempty"`                                              // for a receiver that may be about to vote: those that the sender keeps
+	HoldsChange       *Acknowledgement       `protobuf:"bytes,131,opt,name=holds_change,json=holdsChange,proto3" json:"holds_change,omitempty"`                   // the sender's own, while the roster changes
+	RemovalProof      *Acknowledgement       `protobuf:"bytes,132,opt,name=removal_proof,json=removalProof,proto3" json:"removal_proof,omitempty"`                // for a receiver that has forfeited at that change
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -922,6 +924,89 @@ func (x *Status) GetTenures() []*Tenure {
 	return nil
 }
 
+func (x *Status) GetHoldsChange() *Acknowledgement {
+	if x != nil {
+		return x.HoldsChange
+	}
+	return nil
+}
+
+func (x *Status) GetRemovalProof() *Acknowledgement {
+	if x != nil {
+		return x.RemovalProof
+	}
+	return nil
+}
+
+// Acknowledgement is seats' signed word that they have synced a change of the roster. Pool version 4 has none.
+type Acknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *Point                 `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Held          *Point                 `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`    // the first entry from there on of the term in which they acknowledged it
+	Seats         uint64                 `protobuf:"varint,3,opt,name=seats,proto3" json:"seats,omitempty"` // how many there were
+	Signatures    []*Signature           `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Acknowledgement) GetChange() *Point {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetHeld() *Point {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetSeats() uint64 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 // Notice is a party's last word on whether its seat may count toward a bare majority. Only pool version 4 has them.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -933,7 +1018,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1030,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1043,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Notice) GetParty() string {
@@ -989,7 +1074,7 @@ type Petition struct {
 
 func (x *Petition) Reset() {
 	*x = Petition{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1086,7 @@ func (x *Petition) String() string {
 func (*Petition) ProtoMessage() {}
 
 func (x *Petition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1099,7 @@ func (x *Petition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Petition.ProtoReflect.Descriptor instead.
 func (*Petition) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Petition) GetBook() uint64 {
@@ -1068,7 +1153,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1165,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1178,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Holding) GetParty() string {
@@ -1155,7 +1240,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1252,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1265,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetNode() uint64 {
@@ -1208,7 +1293,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1305,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1318,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Doubt) GetParty() string {
@@ -1269,7 +1354,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1366,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1379,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1368,7 +1453,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1465,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1478,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1505,7 +1590,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1602,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1615,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feed) GetEpoch() uint64 {
@@ -1600,7 +1685,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1697,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1710,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Signature) GetNode() string {
@@ -1661,7 +1746,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1758,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1771,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Election) GetTerm() uint64 {
@@ -1722,7 +1807,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1819,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1832,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Head) GetPoint() *Point {
@@ -1785,7 +1870,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1882,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1895,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Promise) GetTerm() uint64 {
@@ -1859,7 +1944,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1956,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1969,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Opening) GetPromises() []*Promise {
@@ -1914,7 +1999,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2011,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2024,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fork) GetLow() *Head {
@@ -1982,7 +2067,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2079,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2092,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -2049,7 +2134,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2146,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2159,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetNode() string {
@@ -2137,7 +2222,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2234,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2247,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -2185,7 +2270,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2282,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2295,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -2257,7 +2342,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2354,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2367,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claim) GetNode() string {
@@ -2340,7 +2425,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2437,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2450,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Farewell) GetNote() uint64 {
@@ -2408,7 +2493,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2505,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2518,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seat) GetParty() string {
@@ -2474,7 +2559,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2571,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2584,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Session) GetNode() string {
@@ -2533,7 +2618,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2630,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2643,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -2623,7 +2708,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2720,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2733,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2705,13 +2790,14 @@ type State struct {
 	ForfeitedAt       uint64                 `protobuf:"varint,34,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`               // as in Status
 	Notices           []*Notice              `protobuf:"bytes,40,rep,name=notices,proto3" json:"notices,omitempty"`                                           // this party's, and those of rivals that stand
 	NoticeGivenAt     uint64                 `protobuf:"varint,41,opt,name=notice_given_at,json=noticeGivenAt,proto3" json:"notice_given_at,omitempty"`       // the newest member id under which this seat's notice is given, or zero
+	RemovalProof      *Acknowledgement       `protobuf:"bytes,42,opt,name=removal_proof,json=removalProof,proto3" json:"removal_proof,omitempty"`             // until every seat knows that the removal is certified
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2809,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2822,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -2900,6 +2986,13 @@ func (x *State) GetNoticeGivenAt() uint64 {
 	return 0
 }
 
+func (x *State) GetRemovalProof() *Acknowledgement {
+	if x != nil {
+		return x.RemovalProof
+	}
+	return nil
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2912,7 +3005,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3017,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3030,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2993,7 +3086,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xc1\x11\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcf\x12\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -3080,7 +3173,16 @@ const file_wire_proto_rawDesc = "" +
 	"\anotices\x18q \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12\x16\n" +
 	"\x06roster\x18r \x01(\x04R\x06roster\x12\x12\n" +
 	"\x04slow\x18s \x03(\tR\x04slow\x122\n" +
-	"\atenures\x18\x82\x01 \x03(\v2\x17.airpact.replica.TenureR\atenures\"6\n" +
+	"\atenures\x18\x82\x01 \x03(\v2\x17.airpact.replica.TenureR\atenures\x12D\n" +
+	"\fholds_change\x18\x83\x01 \x01(\v2 .airpact.replica.AcknowledgementR\vholdsChange\x12F\n" +
+	"\rremoval_proof\x18\x84\x01 \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\"\xbf\x01\n" +
+	"\x0fAcknowledgement\x12.\n" +
+	"\x06change\x18\x01 \x01(\v2\x16.airpact.replica.PointR\x06change\x12*\n" +
+	"\x04held\x18\x02 \x01(\v2\x16.airpact.replica.PointR\x04held\x12\x14\n" +
+	"\x05seats\x18\x03 \x01(\x04R\x05seats\x12:\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x1a.airpact.replica.SignatureR\n" +
+	"signatures\"6\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06notice\x18\x02 \x01(\x04R\x06notice\"\x80\x01\n" +
@@ -3223,7 +3325,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x97\x06\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xde\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -3248,7 +3350,8 @@ const file_wire_proto_rawDesc = "" +
 	"\bsound_in\x18! \x01(\x04R\asoundIn\x12!\n" +
 	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\x121\n" +
 	"\anotices\x18( \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12&\n" +
-	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\"\x8d\x01\n" +
+	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\x12E\n" +
+	"\rremoval_proof\x18* \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -3266,104 +3369,111 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_proto_goTypes = []any{
-	(*Envelope)(nil),    // 0: airpact.replica.Envelope
-	(*Tenure)(nil),      // 1: airpact.replica.Tenure
-	(*Point)(nil),       // 2: airpact.replica.Point
-	(*Status)(nil),      // 3: airpact.replica.Status
-	(*Notice)(nil),      // 4: airpact.replica.Notice
-	(*Petition)(nil),    // 5: airpact.replica.Petition
-	(*Holding)(nil),     // 6: airpact.replica.Holding
-	(*Recovery)(nil),    // 7: airpact.replica.Recovery
-	(*Doubt)(nil),       // 8: airpact.replica.Doubt
-	(*Entry)(nil),       // 9: airpact.replica.Entry
-	(*Raft)(nil),        // 10: airpact.replica.Raft
-	(*Feed)(nil),        // 11: airpact.replica.Feed
-	(*Signature)(nil),   // 12: airpact.replica.Signature
-	(*Election)(nil),    // 13: airpact.replica.Election
-	(*Head)(nil),        // 14: airpact.replica.Head
-	(*Promise)(nil),     // 15: airpact.replica.Promise
-	(*Opening)(nil),     // 16: airpact.replica.Opening
-	(*Fork)(nil),        // 17: airpact.replica.Fork
-	(*Payload)(nil),     // 18: airpact.replica.Payload
-	(*Batch)(nil),       // 19: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 20: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 21: airpact.replica.Certificate
-	(*Claim)(nil),       // 22: airpact.replica.Claim
-	(*Farewell)(nil),    // 23: airpact.replica.Farewell
-	(*Seat)(nil),        // 24: airpact.replica.Seat
-	(*Session)(nil),     // 25: airpact.replica.Session
-	(*Ledger)(nil),      // 26: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 27: airpact.replica.Snapshot
-	(*State)(nil),       // 28: airpact.replica.State
-	(*Evidence)(nil),    // 29: airpact.replica.Evidence
+	(*Envelope)(nil),        // 0: airpact.replica.Envelope
+	(*Tenure)(nil),          // 1: airpact.replica.Tenure
+	(*Point)(nil),           // 2: airpact.replica.Point
+	(*Status)(nil),          // 3: airpact.replica.Status
+	(*Acknowledgement)(nil), // 4: airpact.replica.Acknowledgement
+	(*Notice)(nil),          // 5: airpact.replica.Notice
+	(*Petition)(nil),        // 6: airpact.replica.Petition
+	(*Holding)(nil),         // 7: airpact.replica.Holding
+	(*Recovery)(nil),        // 8: airpact.replica.Recovery
+	(*Doubt)(nil),           // 9: airpact.replica.Doubt
+	(*Entry)(nil),           // 10: airpact.replica.Entry
+	(*Raft)(nil),            // 11: airpact.replica.Raft
+	(*Feed)(nil),            // 12: airpact.replica.Feed
+	(*Signature)(nil),       // 13: airpact.replica.Signature
+	(*Election)(nil),        // 14: airpact.replica.Election
+	(*Head)(nil),            // 15: airpact.replica.Head
+	(*Promise)(nil),         // 16: airpact.replica.Promise
+	(*Opening)(nil),         // 17: airpact.replica.Opening
+	(*Fork)(nil),            // 18: airpact.replica.Fork
+	(*Payload)(nil),         // 19: airpact.replica.Payload
+	(*Batch)(nil),           // 20: airpact.replica.Batch
+	(*Checkpoint)(nil),      // 21: airpact.replica.Checkpoint
+	(*Certificate)(nil),     // 22: airpact.replica.Certificate
+	(*Claim)(nil),           // 23: airpact.replica.Claim
+	(*Farewell)(nil),        // 24: airpact.replica.Farewell
+	(*Seat)(nil),            // 25: airpact.replica.Seat
+	(*Session)(nil),         // 26: airpact.replica.Session
+	(*Ledger)(nil),          // 27: airpact.replica.Ledger
+	(*Snapshot)(nil),        // 28: airpact.replica.Snapshot
+	(*State)(nil),           // 29: airpact.replica.State
+	(*Evidence)(nil),        // 30: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	3,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
-	13, // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
-	10, // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
-	11, // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	21, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
-	12, // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	17, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	22, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	14, // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
+	11, // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
+	12, // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
+	22, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	13, // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
+	18, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	23, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
 	1,  // 8: airpact.replica.Envelope.tenure:type_name -> airpact.replica.Tenure
 	1,  // 9: airpact.replica.Envelope.later_tenure:type_name -> airpact.replica.Tenure
 	2,  // 10: airpact.replica.Status.held:type_name -> airpact.replica.Point
 	2,  // 11: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	14, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	15, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
 	2,  // 13: airpact.replica.Status.probe:type_name -> airpact.replica.Point
 	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
 	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
-	8,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
-	8,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
-	4,  // 18: airpact.replica.Status.notices:type_name -> airpact.replica.Notice
+	9,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
+	9,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
+	5,  // 18: airpact.replica.Status.notices:type_name -> airpact.replica.Notice
 	1,  // 19: airpact.replica.Status.tenures:type_name -> airpact.replica.Tenure
-	7,  // 20: airpact.replica.Holding.recoveries:type_name -> airpact.replica.Recovery
-	9,  // 21: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	15, // 22: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	14, // 23: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	9,  // 24: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 25: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	14, // 26: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 27: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 28: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	12, // 29: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 30: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 31: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	15, // 32: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	14, // 33: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	14, // 34: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	9,  // 35: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	19, // 36: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	20, // 37: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	16, // 38: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	21, // 39: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 40: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	12, // 41: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	12, // 42: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 43: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	24, // 44: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	24, // 45: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	25, // 46: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	2,  // 47: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
-	6,  // 48: airpact.replica.Ledger.holdings:type_name -> airpact.replica.Holding
-	21, // 49: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	26, // 50: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 51: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	14, // 52: airpact.replica.State.head:type_name -> airpact.replica.Head
-	23, // 53: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 54: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	8,  // 55: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	4,  // 56: airpact.replica.State.notices:type_name -> airpact.replica.Notice
-	21, // 57: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	17, // 58: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	4,  // 20: airpact.replica.Status.holds_change:type_name -> airpact.replica.Acknowledgement
+	4,  // 21: airpact.replica.Status.removal_proof:type_name -> airpact.replica.Acknowledgement
+	2,  // 22: airpact.replica.Acknowledgement.change:type_name -> airpact.replica.Point
+	2,  // 23: airpact.replica.Acknowledgement.held:type_name -> airpact.replica.Point
+	13, // 24: airpact.replica.Acknowledgement.signatures:type_name -> airpact.replica.Signature
+	8,  // 25: airpact.replica.Holding.recoveries:type_name -> airpact.replica.Recovery
+	10, // 26: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	16, // 27: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	15, // 28: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	10, // 29: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 30: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	15, // 31: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 32: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 33: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	13, // 34: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 35: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 36: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	16, // 37: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	15, // 38: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	15, // 39: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	10, // 40: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	20, // 41: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	21, // 42: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	17, // 43: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	22, // 44: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 45: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	13, // 46: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	13, // 47: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 48: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	25, // 49: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	25, // 50: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	26, // 51: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	2,  // 52: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	7,  // 53: airpact.replica.Ledger.holdings:type_name -> airpact.replica.Holding
+	22, // 54: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	27, // 55: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 56: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	15, // 57: airpact.replica.State.head:type_name -> airpact.replica.Head
+	24, // 58: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 59: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	9,  // 60: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	5,  // 61: airpact.replica.State.notices:type_name -> airpact.replica.Notice
+	4,  // 62: airpact.replica.State.removal_proof:type_name -> airpact.replica.Acknowledgement
+	22, // 63: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	18, // 64: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3377,7 +3487,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
