@@ -254,8 +254,8 @@ type Forget struct{ Through uint64 }
 type Amend struct {
 	Amendment *charter.Amendment
 	// JudgedOn is the Version of the charter under which the sender counted the
-	// seats. From the second edition, a change that takes a node out applies to
-	// that version alone. Before it, JudgedOn must be 0.
+	// seats. From the second edition until pool version 5, a change that takes a node
+	// out applies to that Version alone. Before the second edition, JudgedOn must be 0.
 	JudgedOn uint64
 }
 

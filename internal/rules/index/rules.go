@@ -164,7 +164,7 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		} else if err != nil {
 			return because(Invalid, "%v", err)
 		}
-		if counted && judgedOn != old.charter.Version && old.charter.Loses(next.charter) {
+		if counted && s.needsRecount(judgedOn, old.charter, next.charter) {
 			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
 		if v := s.checkSeats(old.charter, next.charter); v != nil {

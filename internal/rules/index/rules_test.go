@@ -159,8 +159,8 @@ func TestWriteRate(t *testing.T) {
 	write(TooFast, "a", 1)
 }
 
-func TestADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
-	p := newPool(t, func(c *charter.Charter) { c.Edition = 0 }) // An upgraded pool needs no amendment.
+func TestInVersion4ADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) { c.Edition, c.PoolVersion = 0, 0 }) // An upgraded pool needs no amendment.
 	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
 	u.Nodes = member("successor").Nodes
 	u.Sign(keyOf("c"))
@@ -169,4 +169,29 @@ func TestADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
 	p.must(WrongState, "c", retire)
 	p.must(WrongState, "c", &Update{Update: u})
 	p.must(Done, "c", &Update{u, p.Charter().Version})
+}
+
+func TestAProvidersUpdatesDoNotHoldOffItsRemoval(t *testing.T) {
+	p := newPool(t)
+	removal := p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 2, 3) })
+	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+	u.Sign(keyOf("c"))
+	p.must(Done, "c", &Update{u, p.Charter().Version})
+	p.must(Done, "b", removal)
+	require.Nil(t, p.Charter().Provider("c"))
+}
+
+func TestTwoDeparturesThatWereJudgedApartCannotLeaveTooFewSeats(t *testing.T) {
+	p := newPool(t)
+	seats, judgedOn := map[string]string{}, p.Charter().Version
+	for _, provider := range p.Charter().Providers[:3] {
+		seats[provider.ID] = provider.Nodes[0].Name
+	}
+	p.SetSeats([]map[string]string{seats}, nil)
+	removal := p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 1, 2) })
+	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+	u.Nodes = member("successor").Nodes
+	u.Sign(keyOf("c"))
+	p.must(Done, "c", &Update{u, judgedOn})
+	p.must(WrongState, "a", removal)
 }
