@@ -10,11 +10,13 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 const (
@@ -50,6 +52,16 @@ func (p peers) dial(peer string, q host.Question) (*stream, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (p peers) Holders() []string {
+	if p.r.cfg.Witness == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, streamPatience)
+	defer cancel()
+	holding := p.r.cfg.Witness.ask(ctx, &wire.Petition{})
+	return slices.DeleteFunc(p.others(), func(node string) bool { return !core.Holds(holding, node) })
 }
 
 func (p peers) Snapshot(f core.Fetch, q host.Question) (io.ReadCloser, error) {
@@ -119,6 +131,7 @@ func (r *Replica) onStream(from string, conn net.Conn) {
 		defer cancel()
 		report := u.host.Report(q)
 		report.Fresh = q.Panicked.Index == 0 && r.Barrier(ctx) == nil
+		report.NoteSeats(r.Status())
 		err = sendReport(s, report)
 	}
 	if err != nil {

@@ -65,6 +65,9 @@ func numberOf(node string) uint64 {
 	return h.Sum64() | 1<<63
 }
 
+// Holds reports whether the pool's answer, which may be nil, names a node as a holder.
+func Holds(h *wire.Holding, node string) bool { return slices.Contains(h.GetHolders(), numberOf(node)) }
+
 // knows reports whether this node knows which nodes the pool may name.
 func (hd *holders) knows() bool { return hd.naming.known && hd.leading() && hd.naming.term == hd.term }
 

@@ -232,3 +232,20 @@ func TestATearThatLosesOnlyOneBitIsCutOff(t *testing.T) {
 	_, err = reopen(tear)
 	require.ErrorIs(t, err, ErrCorrupt, "it was confirmed")
 }
+
+func TestNoFlippedBitInASegmentsHeadLosesItsRecords(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs, Options{})
+	fill(t, s, 2)
+	require.NoError(t, s.Append([]byte("state"), []Entry{entryAt(3)}, true))
+	for bit := range 8 * segmentHeadBytes {
+		clone, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
+		data[bit/8] ^= 1 << (bit % 8)
+		overwrite(t, clone, segmentName(1), data)
+		remains, replacement, err := Options{}.Salvage(clone, testDir)
+		require.NoError(t, err)
+		require.NoError(t, replacement.Close())
+		require.Len(t, remains.Entries, 3, "bit %d", bit)
+		require.Equal(t, new(s.Head()), remains.Head, "bit %d", bit)
+	}
+}

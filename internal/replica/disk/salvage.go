@@ -75,7 +75,7 @@ func (s *Store) readRemains() (*Remains, error) {
 		}
 		r.Head, r.State = nil, nil // Each segment begins by repeating them.
 		if len(l.data) >= segmentHeadBytes {
-			r.add(readSegment(l.data, le.Uint32(l.data[saltAt:])), i == len(names)-1)
+			r.add(readSegment(l.data, saltOf(l.data)), i == len(names)-1)
 		}
 	}
 	return r, nil
@@ -172,3 +172,16 @@ func (s *Store) SetPartial(partial bool) error {
 
 // saltAt is where a segment's head has its salt.
 const saltAt = checked.HeaderBytes + 20
+
+// saltOf returns a segment's salt, without which no record passes its checksum. It undoes
+// a flipped bit, which the head's own checksum gives away.
+func saltOf(data []byte) uint32 {
+	head, stored := slices.Clone(data[:segmentHeadBytes]), le.Uint32(data[saltAt:])
+	for bit := range 32 {
+		le.PutUint32(head[saltAt:], stored^1<<bit)
+		if seg, ok := decodeSegmentHead(head); ok {
+			return seg.salt
+		}
+	}
+	return stored
+}

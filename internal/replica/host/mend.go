@@ -111,7 +111,7 @@ func (m *Mender) Mend(roster *ledger.Roster, peers Peers, acceptLoss bool) (how 
 		}
 	}
 	switch {
-	case p.othersHoldAll():
+	case p.othersHoldAll(), p.seatsHoldAll(m.lastCommit()), p.holderHoldsAll(peers):
 		return "what could not be repaired was dropped, since the other nodes hold all that was committed", m.savePrefix()
 	case acceptLoss:
 		return "what could not be repaired was dropped on an administrator's word, and may have been committed", m.savePrefix()
@@ -228,12 +228,54 @@ func (p poll) othersHoldAll() bool {
 			if n.Name == p.notary.Node {
 				return parties > 1 || len(party.Nodes) == 1
 			}
-			return p.reports[n.Name] == nil || !p.reports[n.Name].Whole
+			return !p.whole(n.Name)
 		}) {
 			whole++
 		}
 	}
 	return whole > parties-ledger.Majority(parties) || p.believes(func(r *Report) bool { return r.Fresh })
+}
+
+// seatsHoldAll is othersHoldAll for when mirrors are damaged or down, at so many parties that too few are wholly
+// undamaged. It takes enough undamaged seats to overlap every majority. Former seats with old disks must not pass
+// for them, so every undamaged node must name the same seats, by a log that has all that this node had committed.
+func (p poll) seatsHoldAll(commit uint64) bool {
+	var seats []string
+	var furthest uint64
+	for _, r := range p.reports {
+		switch {
+		case !r.Whole:
+			continue
+		case len(r.Seats) != len(p.roster.Parties), seats != nil && !slices.Equal(seats, r.Seats):
+			return false
+		}
+		seats, furthest = r.Seats, max(furthest, r.Last)
+	}
+	whole := 0
+	for _, party := range p.roster.Parties {
+		if slices.ContainsFunc(party.Nodes, func(n ledger.Node) bool { return slices.Contains(seats, n.Name) && p.whole(n.Name) }) {
+			whole++
+		}
+	}
+	return whole > len(p.roster.Parties)-ledger.Majority(len(p.roster.Parties)) && furthest >= commit
+}
+
+// holderHoldsAll is othersHoldAll for a book, of which each holder has every committed entry.
+func (p poll) holderHoldsAll(peers Peers) bool {
+	anyWhole := p.parties(func(r *Report) bool { return r.Whole }) > 0
+	return anyWhole && slices.ContainsFunc(peers.Holders(), p.whole)
+}
+
+func (p poll) whole(node string) bool { return p.reports[node] != nil && p.reports[node].Whole }
+
+// lastCommit returns how much the node had committed, by the last state that can be read.
+func (m *Mender) lastCommit() uint64 {
+	for _, then := range slices.Backward(m.remains.Past) {
+		if state, err := decodeState(then.State); err == nil {
+			return state.Commit
+		}
+	}
+	return m.host.snapshotPoint().Index
 }
 
 // saveChecked stores the repaired log. If the snapshot may be of another branch, it stands

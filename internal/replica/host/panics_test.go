@@ -13,6 +13,8 @@ import (
 // noPeers are those of a log with one node.
 type noPeers struct{ Peers }
 
+func (noPeers) Holders() []string { return nil }
+
 func (noPeers) Ask(Question) map[string]*Report { return map[string]*Report{} }
 
 // idleMachine is never given an entry.

@@ -41,7 +41,11 @@ type Report struct {
 	Whole bool
 	// Fresh says that, since the asker stopped taking part, the peer has proved
 	// that it holds everything that was acknowledged.
-	Fresh    bool
+	Fresh bool
+	// Seats names the nodes that have a seat, by the peer's log, which ends at Last. It is empty while a seat
+	// moves. Release 89deb96 gives neither.
+	Seats    []string
+	Last     uint64
 	Snapshot ledger.Point // of its snapshot, if it has one
 	Fate     fate
 	Entries  []disk.Entry `json:"-"` // They follow it, one at a time, newest first.
@@ -53,13 +57,26 @@ type Peers interface {
 	Ask(Question) map[string]*Report
 	// Snapshot opens the stream that SendSnapshot writes at a peer. It breaks after f.Within, if that is set.
 	Snapshot(f core.Fetch, q Question) (io.ReadCloser, error)
+	// Holders returns the nodes of a book that the pool names as holding every committed entry, or none.
+	Holders() []string
 }
 
-// Report answers a question, but for Fresh, which only the core can know.
+// Report answers a question, but for Fresh and the seats, which only the core can know.
 func (h *Host) Report(q Question) *Report {
+	_, last := h.store.Bounds()
 	return &Report{
-		Whole: !h.store.Partial(), Snapshot: h.snapshotPoint(), Fate: h.panics.fate(q.Panicked),
+		Whole: !h.store.Partial(), Last: last, Snapshot: h.snapshotPoint(), Fate: h.panics.fate(q.Panicked),
 		Entries: h.store.ReadBack(q.Through, reportBytes),
+	}
+}
+
+// NoteSeats adds what the core's status says of the seats.
+func (r *Report) NoteSeats(s core.Status) {
+	if s.Moving {
+		return
+	}
+	for _, seat := range s.Peers {
+		r.Seats = append(r.Seats, seat.Node)
 	}
 }
 

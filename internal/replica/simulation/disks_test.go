@@ -131,6 +131,7 @@ func (r reach) Ask(q host.Question) map[string]*host.Report {
 			report = peer.mender.Report(q)
 		case peer.up():
 			report = peer.host.Report(q)
+			report.NoteSeats(peer.core.Status())
 			round, asked := r.asked[peer.process]
 			report.Fresh = asked && peer.core.Fresh() >= round
 			if p := peer.process; !asked {
@@ -149,6 +150,15 @@ func (r reach) Ask(q host.Question) map[string]*host.Report {
 		require.NoError(r.w.t, err)
 	}
 	return reports
+}
+
+func (r reach) Holders() (names []string) {
+	for _, n := range r.w.all {
+		if !r.w.witness.cutOff[r.node] && core.Holds(r.w.witness.holding, n.name) {
+			names = append(names, n.name)
+		}
+	}
+	return names
 }
 
 func (r reach) Snapshot(f core.Fetch, q host.Question) (io.ReadCloser, error) {
