@@ -8,6 +8,9 @@ package node
 //
 // One rival's notice must not stop a pool that runs. But a successor is founded only while the pool
 // stands still, so that notice counts as the pool returns. An administrator can then dismiss it.
+//
+// A provider may also leave a pool that runs. If the pool goes on after its notice, that notice is
+// outlived: it tells of no later outage, and never again counts alone.
 
 import (
 	"context"
@@ -30,6 +33,7 @@ const (
 	noticeFile    = "succession-notice.json" // in the successor's nodes
 	succeededFile = "succeeded.json"         // in an old node: the providers that gave it notice
 	dismissedFile = "dismissed-notice.json"  // a succeededFile that an administrator has renamed
+	outlivedFile  = "outlived-notices.json"  // the notices after which the pool went on
 
 	// A pool returns if it runs again after longOutage, or after a shortOutage in which this node started.
 	// One rival's notice counts for returnLasts after that.
@@ -57,7 +61,8 @@ func errSucceeded(by []string) error {
 
 // readSuccession returns the notice that this node shows, if any, or an error if it has been given notice.
 func (n *node) readSuccession() (notice []byte, err error) {
-	n.succession = &succession{own: n.config.Provider, now: n.now, started: n.now(), reached: make(chan struct{})}
+	n.succession = &succession{own: n.config.Provider, now: n.now, started: n.now(), reached: make(chan struct{}), unsaved: make(chan struct{}, 1)}
+	_ = ReadJSON(n.path(outlivedFile), &n.succession.outlived) // Without it, the node is only more ready to stop.
 	if err := ReadJSON(n.path(dismissedFile), &n.succession.dismissed); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -82,12 +87,17 @@ func (n *node) heedNotices(saved *charter.Charter) func(context.Context) {
 			case <-s.reached: // s.by no longer changes.
 				n.stop(errors.Join(errSucceeded(s.by), WriteJSON(n.path(succeededFile), s.by)))
 				return
+			case <-s.unsaved:
+				n.log.Warn("the pool has gone on without a provider that left it, so that provider alone can no longer stop this node")
+				if err := WriteJSON(n.path(outlivedFile), s.outlivedNotices()); err != nil {
+					n.log.Error("cannot save that the pool has outlived a notice", "error", err)
+				}
 			case notice := <-n.mesh.Notices():
 				c := n.index.Charter()
 				if c.Version < saved.Version {
 					c = saved
 				}
-				if p := c.Provider(notice.Provider); p != nil && ed25519.Verify(p.Key, noticeText(c.Pool), notice.Text) && s.hear(p.ID) {
+				if p := c.Provider(notice.Provider); p != nil && ed25519.Verify(p.Key, noticeText(c.Pool), notice.Text) && s.hear(p.ID, notice.Text) {
 					n.log.Error("a provider has left this pool for a successor", "provider", p.ID)
 				}
 			}
@@ -95,7 +105,7 @@ func (n *node) heedNotices(saved *charter.Charter) func(context.Context) {
 	}
 }
 
-// succession decides whether this node's pool has been left. It is an index.Timekeeper, and safe for concurrent use.
+// succession decides whether this node's pool has been left. It observes the index, and is safe for concurrent use.
 type succession struct {
 	own       string
 	dismissed []string
@@ -104,27 +114,37 @@ type succession struct {
 	// over is set, and reached closed, once it has.
 	over    atomic.Bool
 	reached chan struct{}
+	// unsaved is signalled when outlived has grown.
+	unsaved chan struct{}
 
 	mu sync.Mutex
 	// by lists the providers that have given notice.
 	by []string
 	// returned is when the pool last did.
 	returned time.Time
+	// last is the notice of the last of by, which this start first heard at lastAt.
+	last   []byte
+	lastAt time.Time
+	// outlived has notices and not providers, since one that is admitted again has a new key.
+	outlived [][]byte
 }
 
 // hear takes a provider's notice, and reports whether it is news.
-func (s *succession) hear(provider string) bool {
+func (s *succession) hear(provider string, notice []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.over.Load() || slices.Contains(s.by, provider) {
 		return false
 	}
-	s.by = append(s.by, provider)
+	s.by, s.last, s.lastAt = append(s.by, provider), notice, s.now()
 	s.decide()
 	return true
 }
 
-var _ index.Waker = (*succession)(nil)
+var (
+	_ index.Waker    = (*succession)(nil)
+	_ index.Listener = (*succession)(nil)
+)
 
 // Leapt finds an outage in the log, where it is a leap of the present. That comes before any write is judged.
 func (s *succession) Leapt(before, after int64) {
@@ -141,12 +161,41 @@ func (s *succession) Leapt(before, after int64) {
 	s.decide()
 }
 
+// Heard finds that a majority has run on after a lone notice. Had the pool stood still
+// when the notice came, its date could have got that far only by a leap, which stops the node first.
+func (s *succession) Heard(earliest, _ int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.over.Load() || !s.hasLoneNotice() {
+		return
+	}
+	if min(time.UnixMicro(earliest).Sub(s.lastAt), s.now().Sub(s.lastAt)) > shortOutage {
+		s.outlived = append(s.outlived, s.last)
+		select {
+		case s.unsaved <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *succession) outlivedNotices() [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.outlived)
+}
+
+// hasLoneNotice reports whether just one provider has given notice, and that still counts. It needs mu.
+func (s *succession) hasLoneNotice() bool {
+	outlived := slices.ContainsFunc(s.outlived, func(notice []byte) bool { return slices.Equal(notice, s.last) })
+	return len(s.by) == 1 && !outlived && !slices.Contains(s.dismissed, s.by[0])
+}
+
 func (*succession) Changed(index.Change) {}
 func (*succession) Reset(index.Position) {}
 
 // decide needs mu.
 func (s *succession) decide() {
-	lone := len(s.by) == 1 && !slices.Contains(s.dismissed, s.by[0]) && s.now().Sub(s.returned) < returnLasts
+	lone := s.hasLoneNotice() && s.now().Sub(s.returned) < returnLasts
 	if (lone || len(s.by) >= 2 || slices.Contains(s.by, s.own)) && !s.over.Swap(true) {
 		close(s.reached)
 	}

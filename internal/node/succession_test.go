@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestOneRivalsNoticeCountsOnlyAsThePoolReturns(t *testing.T) {
@@ -29,15 +31,52 @@ func TestOneRivalsNoticeCountsOnlyAsThePoolReturns(t *testing.T) {
 			now := started.Add(c.until)
 			n := &succession{own: "own", dismissed: dismissed, now: func() time.Time { return now }, started: started, reached: make(chan struct{})}
 			if c.notice < c.until {
-				n.hear("rival")
+				n.hear("rival", nil)
 			}
 			now = started.Add(max(c.until, 0))
 			n.Leapt(started.Add(c.from).UnixMicro(), started.Add(c.until).UnixMicro())
 			now = started.Add(max(c.until, c.notice))
-			n.hear("rival")
+			n.hear("rival", nil)
 			require.Equal(t, c.stops && dismissed == nil, n.over.Load(), name)
-			n.hear("another")
+			n.hear("another", nil)
 			require.True(t, n.over.Load(), name)
 		}
 	}
+}
+
+func TestOnlyAPoolThatRunsOnOutlivesANotice(t *testing.T) {
+	started := time.Unix(1e9, 0)
+	for name, c := range map[string]struct {
+		reached time.Duration // the date that a majority has heard, from the notice
+		again   string        // the notice after a restart
+		stops   bool
+	}{
+		"the pool ran on":                 {10 * time.Second, "notice", false},
+		"the node only replayed its log":  {-time.Minute, "notice", true},
+		"the provider left a second time": {10 * time.Second, "by a new key", true},
+	} {
+		now := started
+		clock := func() time.Time { return now }
+		first := &succession{now: clock, started: now, reached: make(chan struct{})}
+		first.hear("rival", []byte("notice"))
+		now = now.Add(10 * time.Second)
+		first.Heard(started.Add(c.reached).UnixMicro(), 0)
+
+		now = now.Add(time.Hour)
+		second := &succession{now: clock, started: now, reached: make(chan struct{}), outlived: first.outlivedNotices()}
+		second.hear("rival", []byte(c.again))
+		second.Leapt(started.UnixMicro(), now.UnixMicro())
+		require.Equal(t, c.stops, second.over.Load(), name)
+		second.hear("another", nil)
+		require.True(t, second.over.Load(), name)
+	}
+}
+
+// A true successor sends the same notice, and then the pool must not run.
+func TestKnownIssueAFalseNoticeAsThePoolReturnsStopsEveryRival(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	s := &succession{now: func() time.Time { return now }, started: now, reached: make(chan struct{})}
+	s.Leapt(now.Add(-time.Hour).UnixMicro(), now.UnixMicro())
+	s.hear("liar", nil)
+	known.Issue(t, !s.over.Load(), "one provider's word has stopped the node")
 }

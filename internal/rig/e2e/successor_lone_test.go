@@ -64,3 +64,25 @@ func TestAMajorityThatReturnsStopsOnALoneSurvivorsNotice(t *testing.T) {
 	}
 	file(t, clients["halden"], 3)
 }
+
+func TestAPoolThatRanOnWithoutALeaverSurvivesARestart(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p, sky := startKeeping(t, 1)
+	clients := operators(t, p.Describe())
+	leaver, rest := p.Node("skyledger-1"), []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
+	time.Sleep(65 * time.Second) // A slow founding may count as a return, and that lasts a minute.
+	leaver.Stop()
+	foundSuccessor(t, sky)
+	require.NoError(t, leaver.Start())
+	for _, n := range rest {
+		require.Eventually(t, func() bool { return errOf(os.Stat(filepath.Join(n.Dir, "outlived-notices.json"))) == nil }, patience, 100*time.Millisecond)
+	}
+	for _, n := range rest {
+		n.Kill()
+	}
+	time.Sleep(4 * time.Second) // A shorter outage would not count.
+	boot(t, rest...)
+	file(t, clients["corvid"], 2)
+	file(t, clients["halden"], 3)
+}
