@@ -22,7 +22,7 @@ func (n *node) garbleSpare() {
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
 	file, err := n.fs.OpenReadWrite("/log/"+slices.Max(names), vfs.WriteCategoryUnspecified)
 	require.NoError(n.w.t, err)
-	_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, 2048), 4096) // The spare of so small a segment is half a page.
+	_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, 4096), 2048) // So small a segment has its spare there.
 	require.NoError(n.w.t, errors.Join(err, file.Sync()))
 }
 
