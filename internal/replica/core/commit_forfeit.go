@@ -71,11 +71,19 @@ func (cm *commitRule) joinForfeit() {
 }
 
 // learnForfeit takes the word of peers whose commits this log holds.
+//
+// Just one honest provider may remember a forfeit, while a liar denies it. If newcomers then ignored it, they
+// would in time be enough to certify. So until its party has a seat, a node takes any one seat's word. A false
+// word ends as soon as two rivals call that entry certified.
 func (cm *commitRule) learnForfeit() {
-	cm.forfeit(cm.believed(func(p *peer) uint64 {
+	said := func(p *peer) uint64 {
 		removal := p.status.GetForfeitedAt()
 		return one(removal <= min(p.word.matched.Index, cm.commit)) * removal
-	}))
+	}
+	cm.forfeit(cm.believed(said))
+	if cm.view.Seats.OfParty(cm.peers.party).Member == 0 {
+		cm.forfeit(cm.quorum(func(int) int { return 1 }, 0, said))
+	}
 }
 
 func (cm *commitRule) forfeit(removal uint64) {

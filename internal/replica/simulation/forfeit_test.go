@@ -235,3 +235,29 @@ func TestNewcomersJoinAndElectAfterOneProviderAloneSawARemovalCertified(t *testi
 		w.requireWhole()
 	}
 }
+
+// One honest provider remembers the forfeit. Four newcomers that knew nothing of it would be enough to certify with the liar.
+func TestALiarCannotHideAForfeitFromNewcomers(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, shape{parties: 1, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar := w.all[0]
+	admit := func(ids ...string) {
+		for _, id := range ids {
+			w.admit(liar, id)
+			w.requireWhole()
+		}
+	}
+	admit("b", "c")
+	w.stopParty("c")
+	w.removeAll(liar, w.byName["c0"])
+	w.judge.dishonest, w.judge.liar = true, liar.party
+	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.ForfeitedAt = 0
+		}
+		return env
+	}
+	w.compacting()
+	admit("f", "g", "h", "i")
+	w.requireMajorityOnly(w.pick("b f g h i")...)
+}

@@ -194,3 +194,38 @@ func TestKnownIssueALostDiskAsAProviderIsReplacedStopsAPoolOfThree(t *testing.T)
 	start(w.members())
 	known.Issue(t, w.serves(leader), "every listed node runs, and %s waits for %s", lost.name, lost.status().Waiting)
 }
+
+// Those that stay have voided the others' keys, so nothing from the other branch can reach them.
+func TestKnownIssueAForkThatRemovesItsOtherSideNeverEnds(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	rest := w.followers()
+	x := newTwins(w, w.leader().party, 2)
+	first, second := slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:])
+	x.groups(first, second)
+	w.startAll()
+	w.run(3 * time.Second)
+	w.removeAll(rest[0], rest[2:]...)
+	x.groups(first, second, rest)
+	w.run(10 * time.Second)
+	one, other := w.fileOneSky(rest[0]), w.fileOneSky(rest[2])
+	known.Issue(t, one == nil || other == nil, "%s and %s reach each other, and were both cleared into one sky", rest[0].name, rest[2].name)
+}
+
+// A pool of two believes its one rival, and no other disk knows better.
+func TestKnownIssueALiarAndALostDiskEndTheForfeitOfAPoolOfTwo(t *testing.T) {
+	w := loseForGood(t, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar, honest := w.leader(), w.followers()[0]
+	w.judge.dishonest, w.judge.liar = true, liar.party
+	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if s := env.Status; s != nil {
+			s.Certified, s.CertifiedTerm, s.ForfeitedAt = s.Commit.GetIndex(), 0, 0
+		}
+		return env
+	}
+	w.compacting()
+	before := honest.status().Commit
+	honest.wipe()
+	honest.start()
+	w.requireWhole()
+	known.Issue(t, honest.status().Certified < before, "%s calls its answers certified again", honest.name)
+}
