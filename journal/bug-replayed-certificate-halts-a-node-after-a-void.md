@@ -5,5 +5,6 @@
 - **Cause:** Only the certificates that the log carried were passed over, and not those from peers. A second skipped entry also made the node forget the first.
 - **Fix:** The rule is now where every statement is judged. No contradiction counts from the first skipped entry to where the log ended at the last.
 - **Cost:** A true divergence in that stretch shows only at the next checkpoint beyond it.
-- **Left:** By reading, the stretch is each node's own, and is not stored. So it misses old certificates beyond the end of a log that was behind, and those that follow a snapshot from inside the stretch after a restart. Neither was tried.
+- **Later:** The stretch was not stored, so a node that restarted from a snapshot inside it was halted again, as the simulation showed. It is now part of the stored state, in two fields that 89deb96 ignores.
+- **Left:** By reading, the stretch is each node's own. So it misses old certificates beyond the end of a log that was behind. That was not tried, and nor were audits across a skipped entry.
 - **Test:** `simulation.TestAReplayedCertificateFromBeforeAVoidHaltsNobody`, which also demands that a later, true divergence is found.

@@ -59,7 +59,10 @@ func (cu *catchUp) checkInvariants() {
 	assert(!cu.fetching || cu.source != nil && !cu.leading(), "a node that fetches a snapshot has a source, and does not lead")
 }
 
-func (cu *catchUp) start() {
+func (cu *catchUp) start(stored *wire.State) {
+	if stored.VoidedThrough >= cu.view.Applied.Index {
+		cu.checkpoint.voided, cu.checkpoint.voidedThrough = stored.Voided, stored.VoidedThrough
+	}
 	cu.restored, cu.patience = cu.view.Applied.Index, 1
 	cu.epoch = cu.boot >> 44 // so that what was fed to the last start is not taken
 }

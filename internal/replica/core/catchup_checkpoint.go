@@ -128,6 +128,7 @@ func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 func (cu *catchUp) onVoid(index uint64) {
 	k := &cu.checkpoint
 	k.voided, k.voidedThrough = cmp.Or(k.voided, index), max(cu.commit, cu.log.last().Index)
+	cu.write(Write{Sync: true}) // A later start may begin at a snapshot past the entry.
 }
 
 // predatesVoid reports whether a certificate may be from before an entry was voided.

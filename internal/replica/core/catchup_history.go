@@ -6,7 +6,7 @@ package core
 // Each status names the term of its sender's last certified entry, and the hash of that term's first
 // entry. Each node remembers how its log's terms began (ledger.Terms). The node with the longer history
 // compares the two, and tells the other. Every start of a leader begins a term, so histories that part
-// differ in these. If they part before any term that the peers remember, the difference goes unseen.
+// differ in these. If they part before any term that the peers remember, those can only say that they cannot tell.
 
 import (
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -56,5 +56,10 @@ func (cu *catchUp) compareHistory(p *peer) {
 	if cu.disowns(p) || disowned.Term != 0 && cu.certifiedReign(disowned.Index) == (reign{disowned.Term, p.status.DisownsOpening}) {
 		p.clash.certified = true
 		cu.onOtherHistory(p, min(cu.certified, p.status.Certified))
+	}
+	// A pool that has forfeited the tier certifies nothing for good, so the peer must be behind in its commits too.
+	if p.status.CertifiedTerm != 0 && cu.view.Terms.Forgets(p.commit.Index) {
+		cu.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
+			" is too many elections behind to tell whether it holds another history; if disks were put back since it last ran, what only it held is lost"})
 	}
 }

@@ -117,7 +117,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.commits.start(state)
 	c.election.start()
 	c.reads.start()
-	c.catchUp.start()
+	c.catchUp.start(state)
 	c.seating.start(boot)
 	c.holders.start(boot)
 	c.rosterChanged()

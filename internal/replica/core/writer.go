@@ -92,6 +92,7 @@ func (c *Core) state() *wire.State {
 	s := &wire.State{
 		Term: c.term, Vote: c.vote, Commit: commit, Certified: min(c.certified, commit), CertifiedPosition: c.commits.tiers.position,
 		Head: c.log.heads.newestOf(c.term), Copied: c.commits.copies.required, Origin: c.view.Origin, Genesis: c.seating.holdsGenesis(),
+		Voided: c.catchUp.checkpoint.voided, VoidedThrough: c.catchUp.checkpoint.voidedThrough,
 		RecoveredIn: c.seating.tenures.since, Tenures: c.seating.tenures.stored,
 	}
 	if !c.log.last().Before(c.seating.recovery.floor) {

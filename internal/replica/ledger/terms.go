@@ -32,6 +32,9 @@ func (t Terms) At(index uint64) Point {
 	return Point{}
 }
 
+// Forgets reports whether so many terms have followed an entry that its own has left the outline.
+func (t Terms) Forgets(index uint64) bool { return len(t) == keptTerms && index < t[0].Index }
+
 // Wire encodes the outline.
 func (t Terms) Wire() (points []*wire.Point) {
 	for _, first := range t {

@@ -66,10 +66,11 @@ func TestOnlyCertifiedCheckpointsOfTwoHistoriesConvict(t *testing.T) {
 // A seat skips an entry that the pool had once applied, so a majority's certificate of another state exists.
 func TestAReplayedCertificateFromBeforeAVoidHaltsNobody(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ early, twoVoids bool }{
+	for name, c := range map[string]struct{ early, twoVoids, restarts bool }{
 		"it comes after its entry":    {},
 		"it comes before the void":    {early: true},
 		"it lies between two of them": {twoVoids: true},
+		"it comes after a restart":    {restarts: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPlot(t, 1, false)
@@ -95,6 +96,13 @@ func TestAReplayedCertificateFromBeforeAVoidHaltsNobody(t *testing.T) {
 				p.run(2 * time.Second)
 			}
 			require.Equal(t, !c.early, voided)
+			if c.restarts {
+				victim.crash(false)
+				victim.taskTakes = time.Second
+				victim.applies = func(*ledger.Outcome) { victim.taskTakes = 0 } // as if it began at a snapshot past the entry
+				victim.start()
+				p.run(100 * time.Millisecond)
+			}
 			p.tell(victim, &wire.Envelope{Certificates: []*wire.Certificate{old}})
 			p.run(4 * time.Second)
 			for _, kind := range []string{core.AlarmHistory, core.AlarmDiverged, core.AlarmConflict} {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
 // elect restarts some nodes, so that they hold an election.
@@ -129,4 +130,23 @@ func TestASecondCertifiedHistoryIsFoundAlthoughItSharesItsLastTerm(t *testing.T)
 	require.True(t, slices.ContainsFunc(fifth.status().Alarms, func(a core.Alarm) bool { return a.Kind == core.AlarmHistory }), w.describe())
 	require.Equal(t, installs, w.judge.installs)
 	w.requireProgress(5*time.Second, others)
+}
+
+// The others have had more elections than they remember, so they cannot tell whether the fourth is only far behind.
+func TestPeersThatCannotTellWhetherANodeHasAnotherHistorySaySo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, shape{parties: 4, nodes: 1, roundTrip: time.Millisecond})
+	w.judge.dishonest = true
+	w.startAll()
+	w.requireWhole()
+	others, away := w.all[:3], w.all[3]
+	away.crash(false)
+	for _, n := range others { // This stands in for a thousand elections, which take a minute to simulate.
+		n.applies = func(o *ledger.Outcome) { o.Terms = slices.Repeat(o.Terms[len(o.Terms)-1:], 1024) }
+	}
+	w.elect(others)
+	w.judge.alarms = nil
+	away.start()
+	w.requireWhole()
+	require.True(t, slices.ContainsFunc(w.judge.alarms, func(a raised) bool { return a.Kind == core.AlarmHistory && a.Party == away.party }))
 }

@@ -2791,6 +2791,8 @@ type State struct {
 	Notices           []*Notice              `protobuf:"bytes,40,rep,name=notices,proto3" json:"notices,omitempty"`                                           // this party's, and those of rivals that stand
 	NoticeGivenAt     uint64                 `protobuf:"varint,41,opt,name=notice_given_at,json=noticeGivenAt,proto3" json:"notice_given_at,omitempty"`       // the newest member id under which this seat's notice is given, or zero
 	RemovalProof      *Acknowledgement       `protobuf:"bytes,42,opt,name=removal_proof,json=removalProof,proto3" json:"removal_proof,omitempty"`             // until every seat knows that the removal is certified
+	Voided            uint64                 `protobuf:"varint,43,opt,name=voided,proto3" json:"voided,omitempty"`                                            // the first entry that this node skipped for its panic
+	VoidedThrough     uint64                 `protobuf:"varint,44,opt,name=voided_through,json=voidedThrough,proto3" json:"voided_through,omitempty"`         // where its log ended at the last
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2991,6 +2993,20 @@ func (x *State) GetRemovalProof() *Acknowledgement {
 		return x.RemovalProof
 	}
 	return nil
+}
+
+func (x *State) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
+	}
+	return 0
+}
+
+func (x *State) GetVoidedThrough() uint64 {
+	if x != nil {
+		return x.VoidedThrough
+	}
+	return 0
 }
 
 // Evidence holds signed statements that cannot all be true.
@@ -3325,7 +3341,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xde\x06\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x9d\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -3351,7 +3367,9 @@ const file_wire_proto_rawDesc = "" +
 	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\x121\n" +
 	"\anotices\x18( \x03(\v2\x17.airpact.replica.NoticeR\anotices\x12&\n" +
 	"\x0fnotice_given_at\x18) \x01(\x04R\rnoticeGivenAt\x12E\n" +
-	"\rremoval_proof\x18* \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\"\x8d\x01\n" +
+	"\rremoval_proof\x18* \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\x12\x16\n" +
+	"\x06voided\x18+ \x01(\x04R\x06voided\x12%\n" +
+	"\x0evoided_through\x18, \x01(\x04R\rvoidedThrough\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +

@@ -2761,6 +2761,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoidedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidedThrough))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Voided != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voided))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RemovalProof != nil {
 		size, err := m.RemovalProof.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4166,6 +4180,12 @@ func (m *State) SizeVT() (n int) {
 	if m.RemovalProof != nil {
 		l = m.RemovalProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Voided != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voided))
+	}
+	if m.VoidedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidedThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11545,6 +11565,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voided", wireType)
+			}
+			m.Voided = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voided |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidedThrough", wireType)
+			}
+			m.VoidedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoidedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
