@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -59,7 +60,9 @@ func requireDamageIsLeftOut(t *testing.T, rival, own string) {
 	for _, path := range files {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, bytes.Replace(data, []byte("halden-1"), []byte("halden-9"), 1), 0o600))
+		records := data[disk.RecordsStart(data):] // The spare may have a copy of the name, and damage there loses nothing.
+		copy(records, bytes.Replace(records, []byte("halden-1"), []byte("halden-9"), 1))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
 	told := airpact(t, "successor", "found", "--dir", own, damaged)
 	require.Contains(t, told, "whatever it alone held is lost: "+damaged)
