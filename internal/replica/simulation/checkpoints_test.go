@@ -92,17 +92,18 @@ func TestAReplayedCertificateFromBeforeAVoidHaltsNobody(t *testing.T) {
 			for _, n := range p.honest {
 				old.Signatures = append(old.Signatures, n.notary().Cosign(old, true))
 			}
+			if c.restarts {
+				require.True(t, p.runUntil(2*time.Second, func() bool { return voided }))
+				victim.taskTakes = time.Hour
+				p.run(10 * time.Millisecond)
+				victim.crash(false)
+				victim.applies, victim.taskTakes = nil, 0 // as if it began at a snapshot past the entry
+				victim.start()
+			}
 			if !c.early {
 				p.run(2 * time.Second)
 			}
 			require.Equal(t, !c.early, voided)
-			if c.restarts {
-				victim.crash(false)
-				victim.taskTakes = time.Second
-				victim.applies = func(*ledger.Outcome) { victim.taskTakes = 0 } // as if it began at a snapshot past the entry
-				victim.start()
-				p.run(100 * time.Millisecond)
-			}
 			p.tell(victim, &wire.Envelope{Certificates: []*wire.Certificate{old}})
 			p.run(4 * time.Second)
 			for _, kind := range []string{core.AlarmHistory, core.AlarmDiverged, core.AlarmConflict} {
