@@ -281,7 +281,10 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 		return nil
 	})
 	if err != nil {
-		return settle(err)
+		var listed bool
+		if charters, entry, listed = m.savedListing(place.Name, entryFile); !listed {
+			return settle(err)
+		}
 	}
 	generated, _ := os.ReadFile(filepath.Join(dir, node.CertFile)) // Most nodes with a certificate of their own have none.
 	m.DropNode(entry.Name)
@@ -290,6 +293,26 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 		return err
 	}
 	return os.Remove(entryFile)
+}
+
+// savedListing looks for a charter that lists a new node, in that node's folder and its siblings'.
+//
+// If the power fails just after the node is listed, the pool may wait for that very node, and so cannot
+// be asked. But a node saves only a charter that it has applied, so that shows the outcome too.
+func (m *Member) savedListing(name, entryFile string) (charters node.Charters, entry charter.Node, found bool) {
+	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	if err != nil || node.ReadJSON(entryFile, &entry) != nil {
+		return charters, entry, false
+	}
+	charters = node.Charters{First: first, Present: first}
+	for _, n := range append([]client.PoolNode{{Name: name}}, m.Nodes...) {
+		saved, err := node.ReadCharter(filepath.Join(m.NodeDir(n.Name), node.CharterFile))
+		if err == nil && saved.Version > charters.Present.Version {
+			charters.Present = saved
+		}
+	}
+	listed, _ := charters.Present.Node(name)
+	return charters, entry, listed != nil && listed.Key.Equal(entry.Key)
 }
 
 // unfinishedSuffix names a file beside a node's folder, which says that the folder has never been offered to the pool.
