@@ -8,6 +8,8 @@
 
 **Fix.** A node tells a recovery whether its disk is known to lack entries. While a majority of the seats say so, no recovery ends. A seat that is started with `--accept-loss` stops saying so. The seats are those of the longest log, since an emptied disk knows only the founders.
 
+Our first version also stopped a pool that lost power in its first moment, since founders begin empty, and note that they have caught up a little after they vote. `TestAPoolReturnsFromLosingPowerAndADisk` found that. A start now takes a stored member id as proof that the seat had caught up.
+
 Having a sibling sync each entry before its seat acknowledges would prevent the loss. But it adds a sync to every clearance, and three seats could not clear flights without mirrors.
 
 **What remains.** A disk that is put back after a reboot does not know it. Nor does the rule cover a pool of one provider, where a node that has lost its disk looks like one that was just added.

@@ -62,6 +62,11 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
+	if h.votedWith(state) {
+		if err := h.CaughtUp(); err != nil {
+			return nil, false, err
+		}
+	}
 	h.lastWrite, lacking = writeID{series: state.Series, serial: state.Serial}, h.store.Partial()
 	if mark, related, behind := markAgainst(h.Mark, state); !related || behind {
 		head := h.store.Head()
@@ -77,6 +82,16 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 		}
 	}
 	return state, lacking, h.append(state, nil, true)
+}
+
+// votedWith reports whether a state is that of a rival's seat which counted. Such a seat had caught up,
+// even if it stopped before it could note that, as a founder may in its first moment.
+func (h *Host) votedWith(state *wire.State) bool {
+	_, last := h.store.Bounds()
+	if h.Notary.Trusted || last == 0 {
+		return false
+	}
+	return state.Member != 0 && ledger.MadeBy(state.Member, last)
 }
 
 func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error {

@@ -50,3 +50,16 @@ func TestAPoolWhoseMajorityHasLostItsDisksWaitsForAnAdministrator(t *testing.T) 
 		})
 	}
 }
+
+// Every founder begins with an empty log, and notes that it has caught up only a moment after it votes.
+func TestFoundersThatLosePowerAsTheyFirstVoteHaveLostNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	for _, n := range w.all {
+		n.start()
+		n.caughtUp = true // so that this start never notes it
+	}
+	w.requireWhole()
+	start(w.cutPower())
+	w.requireWhole()
+}
