@@ -15,11 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -138,17 +134,6 @@ func markNamesakes(zones []Zone, features []gjson.Result) {
 	}
 }
 
-func parse(content []byte) (gjson.Result, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err == nil {
-		err = json.Unmarshal(text, new(jsontext.Value)) // It also refuses repeated names, and nesting that is too deep.
-	}
-	if err != nil {
-		return gjson.Result{}, fmt.Errorf("is not JSON in UTF-8: %.200s", strings.TrimPrefix(err.Error(), "jsontext: "))
-	}
-	return gjson.ParseBytes(text), nil
-}
-
 // given is false of a member that is absent, null or empty text. Publishers use all three.
 func given(value gjson.Result) bool { return value.String() != "" }
 
@@ -221,7 +206,11 @@ func (r *reader) readPlan(p parts) (Zone, error) {
 	if err != nil {
 		return Zone{}, err
 	}
-	return r.repeat(shapes, itemsOf(p.properties["limitedApplicability"], p.properties["applicability"]))
+	periods := itemsOf(p.properties["limitedApplicability"], p.properties["applicability"])
+	if len(periods) == 0 {
+		periods = r.periodAmong(p.properties)
+	}
+	return r.repeat(shapes, periods)
 }
 
 // repeat repeats each of a zone's shapes for each span of its periods.

@@ -168,6 +168,26 @@ func limitsAmong(properties members) members {
 	return nil
 }
 
+// periodAmong returns the period that stands among a zone's other properties, if there is one. Its dates count only
+// beside `permanent`, since a publisher may mean something else by them, and they would open the zone.
+func (r *reader) periodAmong(properties members) []gjson.Result {
+	start, end, permanent := properties["startDateTime"], properties["endDateTime"], properties["permanent"]
+	if !given(start) && !given(end) {
+		return nil
+	}
+	period := gjson.Parse(fmt.Sprintf(`{"startDateTime":%s,"endDateTime":%s,"permanent":%s}`,
+		cmp.Or(start.Raw, "null"), cmp.Or(end.Raw, "null"), cmp.Or(permanent.Raw, "null")))
+	if _, _, err := readDates(period, "startDateTime", "endDateTime"); err != nil {
+		r.note("The dates among its properties are ignored, so it is always closed: %v.", err)
+		return nil
+	}
+	if !slices.Contains([]string{"YES", "TRUE", "NO", "FALSE"}, word(permanent)) {
+		r.note("The dates among its properties are ignored, so it is always closed. They count only beside permanent: NO.")
+		return nil
+	}
+	return []gjson.Result{period}
+}
+
 // canonical is a value's text, however it was spaced and ordered.
 func canonical(value gjson.Result) string {
 	text := jsontext.Value(value.Raw)
@@ -184,6 +204,11 @@ func (p parts) mark() string {
 	for _, names := range []layerNames{ed318, ed318Capitals, ed269} {
 		for _, name := range names.all() {
 			values = append(values, p.layer[name])
+		}
+	}
+	for _, name := range []string{"startDateTime", "endDateTime"} {
+		if given(p.properties[name]) {
+			values = append(values, p.properties[name])
 		}
 	}
 	sum := sha256.New()

@@ -26,6 +26,8 @@ const (
 	// otherGeoidM is added round heights above a sea level that is not the built-in one.
 	otherGeoidM = 15
 	footM       = 0.3048
+	// flatMargin is closed round an outline with no area, in degrees. It covers positions that were rounded to four decimals.
+	flatMargin = 1e-4
 )
 
 // layerNames are what each standard calls the unit, and the lower and the upper limit with their references.
@@ -43,6 +45,16 @@ var (
 	surfaces = map[string]string{"AGL": client.AboveGround, "AMSL": client.AboveSeaLevel, "WGS84": client.AboveEllipsoid}
 )
 
+var errLargeZone = fmt.Errorf("it has over %d outlines or %d vertices; split it into several zones", geo.MaxVolumes, geo.MaxVertices)
+
+// joinShapes refuses a zone as soon as it has too much for one plan, so that no more of it is read.
+func joinShapes(shapes, more []geo.Volume) ([]geo.Volume, error) {
+	if len(shapes)+len(more) > geo.MaxVolumes || verticesOf(more) > geo.MaxVertices {
+		return nil, errLargeZone
+	}
+	return append(shapes, more...), nil
+}
+
 // readShapes returns volumes, with no true times yet, that are few and simple enough for one plan.
 func (r *reader) readShapes(p parts) (shapes []geo.Volume, _ error) {
 	for _, geometry := range p.geometry {
@@ -50,13 +62,15 @@ func (r *reader) readShapes(p parts) (shapes []geo.Volume, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		shapes = append(shapes, some...)
+		if shapes, err = joinShapes(shapes, some); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case len(shapes) == 0:
 		return nil, errors.New("it has no geometry")
-	case len(shapes) > geo.MaxVolumes || verticesOf(shapes) > geo.MaxVertices:
-		return nil, fmt.Errorf("it has over %d outlines or %d vertices; split it into several zones", geo.MaxVolumes, geo.MaxVertices)
+	case verticesOf(shapes) > geo.MaxVertices:
+		return nil, errLargeZone
 	}
 	return shapes, nil
 }
@@ -94,7 +108,9 @@ func (r *reader) readGeometry(geometry gjson.Result, outer members) (shapes []ge
 		if outline["radius"].Exists() && word(layer[names.unit]) == "FT" {
 			r.note("Publishers differ on whether a radius is in the unit of the heights, so it is taken in metres.")
 		}
-		shapes = append(shapes, some...)
+		if shapes, err = joinShapes(shapes, some); err != nil {
+			return nil, err
+		}
 	}
 	return shapes, nil
 }
@@ -124,7 +140,9 @@ func (r *reader) readOutlines(outline members) (shapes []geo.Volume, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		shapes = append(shapes, some...)
+		if shapes, err = joinShapes(shapes, some); err != nil {
+			return nil, err
+		}
 	}
 	return shapes, nil
 }
@@ -207,9 +225,9 @@ func (r *reader) readRing(ring gjson.Result) (corners []geo.LngLat, err error) {
 	return corners, err
 }
 
-// straighten returns a ring with vertices that keep its edges straight on a map.
+// straighten returns a ring with vertices that keep its edges straight on a map. It stops once there are over maxItems.
 func (r *reader) straighten(corners []geo.LngLat) (ring []geo.LngLat) {
-	for i := 0; i < len(corners) && r.spend(0); i++ {
+	for i := 0; i < len(corners) && len(ring) <= maxItems && r.spend(0); i++ {
 		ring = r.appendEdge(ring, corners[i], corners[(i+1)%len(corners)])
 	}
 	return ring
@@ -217,8 +235,14 @@ func (r *reader) straighten(corners []geo.LngLat) (ring []geo.LngLat) {
 
 func (r *reader) closeRing(corners []geo.LngLat) (geo.Volume, error) {
 	v := geo.Volume{Polygon: r.straighten(corners)}
-	if !r.spend(volumeWork) {
+	switch {
+	case !r.spend(volumeWork):
 		return v, errTooMuch
+	case len(v.Polygon) > maxItems:
+		return v, errLargeZone
+	case isFlat(corners):
+		v.Polygon = hullOf(squaresRound(append(v.Polygon, corners[0])))
+		r.note("An outline has no area, so %g degrees round it are closed.", flatMargin)
 	}
 	if problem := checkOutline(v.Polygon); problem != "" {
 		v.Polygon = hullOf(v.Polygon)
@@ -228,6 +252,17 @@ func (r *reader) closeRing(corners []geo.LngLat) (geo.Volume, error) {
 		r.note("An outline crosses or touches itself, or has over %d vertices, so its convex hull is closed.", geo.MaxVertices)
 	}
 	return v, nil
+}
+
+// squaresRound returns the corners of a square round each point.
+func squaresRound(points []geo.LngLat) (corners []geo.LngLat) {
+	for _, at := range points {
+		for _, side := range [][2]float64{{-1, -1}, {1, -1}, {1, 1}, {-1, 1}} {
+			lng, lat := at.Lng+float64(side[0]*flatMargin), at.Lat+float64(side[1]*flatMargin)
+			corners = append(corners, geo.LngLat{Lng: math.Remainder(lng, 360), Lat: max(-90, min(90, lat))})
+		}
+	}
+	return corners
 }
 
 // appendEdge appends from, and vertices that keep the edge straight on a map. It goes the shorter way round.
@@ -274,8 +309,21 @@ func hullOf(ring []geo.LngLat) (hull []geo.LngLat) {
 	return hull
 }
 
+// layerWork is what reading a layer costs, in vertices. Thousands of outlines may share one layer, and each reads it.
+func layerWork(layer members, names layerNames) int {
+	const memberBytes, vertexBytes = 16, 64
+	bytes := memberBytes * len(layer)
+	for _, name := range names.all() {
+		bytes += len(layer[name].Raw)
+	}
+	return bytes / vertexBytes
+}
+
 // readHeights sets the floor and the ceiling of a valid outline.
 func (r *reader) readHeights(v *geo.Volume, layer members, names layerNames) error {
+	if !r.spend(layerWork(layer, names)) {
+		return errTooMuch
+	}
 	unitM, known := map[string]float64{"M": 1, "FT": footM}[word(layer[names.unit])]
 	if names != ed269 {
 		for name, value := range layer { // A misspelt unit would otherwise turn feet into metres.

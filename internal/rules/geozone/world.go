@@ -75,7 +75,7 @@ func (r *reader) closeWorld(rings [][]geo.LngLat) (shapes []geo.Volume, _ error)
 
 // straightenWithin is straighten, but spends few vertices on the sides of a box, which tiles overlap.
 func (r *reader) straightenWithin(corners []geo.LngLat, b box) (ring []geo.LngLat) {
-	for i := 0; i < len(corners) && r.spend(0); i++ {
+	for i := 0; i < len(corners) && len(ring) <= maxItems && r.spend(0); i++ {
 		from, to := corners[i], corners[(i+1)%len(corners)]
 		if from.Lat != to.Lat || from.Lat != b.south && from.Lat != b.north {
 			ring = r.appendEdge(ring, from, to)
