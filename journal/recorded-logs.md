@@ -35,3 +35,13 @@ A trial on format 4 kept 464 of 708 logs, in 6.9 MB. We lowered 38 prices by a f
 To catch every price, we tried recording each command's `Bill.Work`, which counts even a cheap search. It differed between two replays by one program, 14,472 against 15,536. A search that is made ahead of its turn gives only an upper bound, so it cannot be recorded.
 
 A command in the next format may stay in a log, since it is invalid until a gate. A log that reaches a gate is left out.
+
+## The logs of 89deb96
+
+That release was published with none, and six ungated changes passed every test. Its unchanged index then judged 468 of the 712 logs that its tests sent, which are 6.9 MB.
+
+We lowered each of the 38 prices that can decide a verdict by a fifth, one at a time. Those logs noticed 26, and the logs of 280435f nine more. None noticed `entryWork`, `refillWork` or `placePairWork`. A budget gains at least 6 of its 9 million at each step of the steady time, so its refill shows only after a priority has overdrawn it.
+
+The three tests in `prices_test.go` reach those prices. They were run on 89deb96, with the tap's limit raised to 4 MiB, and made `89deb96-prices.logs.gz`. All 38 are now noticed.
+
+`TestGateThatWasForgottenFailsARecordedLog` plants an ungated verdict, price and field, and demands that the release's logs notice each.

@@ -85,3 +85,7 @@ We expected a failed store's zero hash to outvote a healthy sibling. It cannot, 
 
 - Segments, backups and pages of history take their numbers from package `versions`, but their writers are not yet told the version in force. The first release that changes one must pass it down.
 - No test undoes a gate, since the simulation runs one program.
+
+## The first real gate
+
+Version 5 is the first that follows a release. `TestUpgradeRollsFromTheLastReleaseUnderLoad` takes five providers from the real 89deb96 through the steps that the made-up release had: mixed nodes, a provider that goes back, an empty disk, stragglers, and a crash at the gate. Both tests now keep five drones in the air, each of which leaves its plan and returns while a rival asks for its place.
