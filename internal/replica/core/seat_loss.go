@@ -6,6 +6,8 @@ package core
 // their recoveries, and the longest log lacks the flight. That is beyond the budget, but those seats know that
 // their disks lack entries. So no recovery ends while a majority of the seats say so. A seat stops saying so on its
 // administrator's word. A book has holders instead (holders_return.go).
+//
+// A founder that was cut off from the start has an empty log too. So a founder counts only once the log has a batch of its own.
 
 import (
 	"cmp"
@@ -22,8 +24,17 @@ func (st *seating) beatLoss() { st.lacking = st.lacking && !st.CaughtUp() }
 
 func (st *seating) describeLoss(s *wire.Status) {
 	if !st.Notary.Trusted {
-		s.Lacking = st.lacking
+		s.Lacking, s.IdleFounders = st.lacking, st.idleFounders()
 	}
+}
+
+func (st *seating) idleFounders() (nodes []string) {
+	for _, seat := range st.view.Seats.All() {
+		if ledger.MadeBy(seat.Member, 0) && st.view.SessionOf(seat.Node) == 0 {
+			nodes = append(nodes, seat.Node)
+		}
+	}
+	return nodes
 }
 
 // lacksAnswers says what a recovery waits for if a majority of the seats have lost entries, or returns "".
@@ -33,7 +44,8 @@ func (st *seating) lacksAnswers(floor ledger.Point) string {
 		return ""
 	}
 	parties, lost := map[string]bool{}, map[string]string{}
-	for _, name := range st.seatNodesAt(floor) {
+	seats, idle := st.seatsAt(floor)
+	for _, name := range seats[:min(len(seats), maxSeatNodes)] {
 		party, lacking := "", false
 		if p := st.answered(name); p != nil {
 			party, lacking = p.party, p.status.Lacking
@@ -41,7 +53,7 @@ func (st *seating) lacksAnswers(floor ledger.Point) string {
 			party, lacking = st.peers.party, st.lacking
 		}
 		parties[cmp.Or(party, name)] = true
-		if lacking {
+		if lacking && !slices.Contains(idle, name) {
 			lost[party] = name
 		}
 	}
@@ -53,12 +65,12 @@ func (st *seating) lacksAnswers(floor ledger.Point) string {
 		" have all lost entries, and the last clearances may be gone: restart one of them with --accept-loss"
 }
 
-// seatNodesAt lists the seats by the log that ends at the floor. An emptied disk knows only the founders.
-func (st *seating) seatNodesAt(floor ledger.Point) []string {
+// seatsAt lists the seats, and the idle founders, by the log that ends at the floor. An emptied disk knows only the founders.
+func (st *seating) seatsAt(floor ledger.Point) (seats, idle []string) {
 	for _, name := range st.recovery.asking {
 		if p := st.answered(name); p != nil && p.answersFor() == floor && p.commit.Index > st.commit {
-			return p.status.SeatNodes[:min(len(p.status.SeatNodes), maxSeatNodes)]
+			return p.status.SeatNodes, p.status.IdleFounders
 		}
 	}
-	return st.seatNodes()
+	return st.seatNodes(), st.idleFounders()
 }

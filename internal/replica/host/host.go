@@ -81,11 +81,6 @@ func Open(cfg Config) (*Host, core.Boot, error) {
 }
 
 func (h *Host) boot() (boot core.Boot, err error) {
-	if _, last := h.store.Bounds(); last == 0 { // It may have been emptied.
-		if err := h.store.SetPartial(true); err != nil {
-			return boot, err
-		}
-	}
 	boot.State, boot.Lacking, err = h.proveState()
 	if err != nil {
 		return boot, err

@@ -62,10 +62,8 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	if h.votedWith(state) {
-		if err := h.CaughtUp(); err != nil {
-			return nil, false, err
-		}
+	if err := h.notePartial(state); err != nil {
+		return nil, false, err
 	}
 	h.lastWrite, lacking = writeID{series: state.Series, serial: state.Serial}, h.store.Partial()
 	if mark, related, behind := markAgainst(h.Mark, state); !related || behind {
@@ -84,14 +82,19 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 	return state, lacking, h.append(state, nil, true)
 }
 
-// votedWith reports whether a state is that of a rival's seat which counted. Such a seat had caught up,
-// even if it stopped before it could note that, as a founder may in its first moment.
-func (h *Host) votedWith(state *wire.State) bool {
+// notePartial brings up to date the note that the log may lack entries, by what the disk itself shows.
+func (h *Host) notePartial(state *wire.State) error {
 	_, last := h.store.Bounds()
-	if h.Notary.Trusted || last == 0 {
-		return false
+	pool := !h.Notary.Trusted
+	switch {
+	case pool && state.Member != 0 && ledger.MadeBy(state.Member, last):
+		return h.CaughtUp() // A seat that counted had caught up, even if it stopped before it could note that.
+	case pool && state.Term != 0:
+		return nil // A founder may have run and got no entry. If its disk was emptied before that, the note still stands.
+	case last == 0:
+		return h.store.SetPartial(true) // It may have been emptied.
 	}
-	return state.Member != 0 && ledger.MadeBy(state.Member, last)
+	return nil
 }
 
 func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error {

@@ -141,6 +141,7 @@ func (x *nemesis) vouchForDisks() {
 			continue
 		}
 		x.t.Log("the administrator trusts the disk of", n.name)
+		n.acceptLoss = n.host.Partial() && !x.damaged[n.party] // A founder that restarted before its first entry takes itself for emptied.
 		for _, m := range append(gone, n) {
 			m.crash(false)
 		}
@@ -152,7 +153,7 @@ func (x *nemesis) vouchForDisks() {
 		}
 		n.trustDisk = true
 		n.start()
-		n.trustedInDoubt = false
+		n.trustedInDoubt, n.acceptLoss = false, false
 	}
 }
 

@@ -63,3 +63,18 @@ func TestFoundersThatLosePowerAsTheyFirstVoteHaveLostNothing(t *testing.T) {
 	start(w.cutPower())
 	w.requireWhole()
 }
+
+func TestAFounderThatWasCutOffFromTheStartHasLostNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.startAll()
+	require.True(t, w.runUntil(time.Second, func() bool { return len(w.followers()) == 3 }))
+	w.groups(w.all[:2])
+	w.requireProgress(10*time.Second, w.all[:2])
+	require.Zero(t, w.all[2].stored)
+	w.cutPower()
+	w.all[0].wipe()
+	clear(w.cut)
+	w.startAll()
+	w.requireWhole()
+}

@@ -393,6 +393,7 @@ type Status struct {
 	Tenures           []*Tenure              `protobuf:"bytes,130,rep,name=tenures,proto3" json:"tenures,omitempty"`                                              // for a receiver that may be about to vote: those that the sender keeps
 	HoldsChange       *Acknowledgement       `protobuf:"bytes,131,opt,name=holds_change,json=holdsChange,proto3" json:"holds_change,omitempty"`                   // the sender's own, while the roster changes
 	RemovalProof      *Acknowledgement       `protobuf:"bytes,132,opt,name=removal_proof,json=removalProof,proto3" json:"removal_proof,omitempty"`                // for a receiver that has forfeited at that change
+	IdleFounders      []string               `protobuf:"bytes,133,rep,name=idle_founders,json=idleFounders,proto3" json:"idle_founders,omitempty"`                // for a recovering receiver: first seats of which the sender has applied no batch
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -934,6 +935,13 @@ func (x *Status) GetHoldsChange() *Acknowledgement {
 func (x *Status) GetRemovalProof() *Acknowledgement {
 	if x != nil {
 		return x.RemovalProof
+	}
+	return nil
+}
+
+func (x *Status) GetIdleFounders() []string {
+	if x != nil {
+		return x.IdleFounders
 	}
 	return nil
 }
@@ -3102,7 +3110,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcf\x12\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xf5\x12\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -3191,7 +3199,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x04slow\x18s \x03(\tR\x04slow\x122\n" +
 	"\atenures\x18\x82\x01 \x03(\v2\x17.airpact.replica.TenureR\atenures\x12D\n" +
 	"\fholds_change\x18\x83\x01 \x01(\v2 .airpact.replica.AcknowledgementR\vholdsChange\x12F\n" +
-	"\rremoval_proof\x18\x84\x01 \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\"\xbf\x01\n" +
+	"\rremoval_proof\x18\x84\x01 \x01(\v2 .airpact.replica.AcknowledgementR\fremovalProof\x12$\n" +
+	"\ridle_founders\x18\x85\x01 \x03(\tR\fidleFounders\"\xbf\x01\n" +
 	"\x0fAcknowledgement\x12.\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.airpact.replica.PointR\x06change\x12*\n" +
 	"\x04held\x18\x02 \x01(\v2\x16.airpact.replica.PointR\x04held\x12\x14\n" +

@@ -342,6 +342,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IdleFounders) > 0 {
+		for iNdEx := len(m.IdleFounders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IdleFounders[iNdEx])
+			copy(dAtA[i:], m.IdleFounders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdleFounders[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.RemovalProof != nil {
 		size, err := m.RemovalProof.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3406,6 +3417,12 @@ func (m *Status) SizeVT() (n int) {
 	if m.RemovalProof != nil {
 		l = m.RemovalProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.IdleFounders) > 0 {
+		for _, s := range m.IdleFounders {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6634,6 +6651,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err := m.RemovalProof.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 133:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleFounders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdleFounders = append(m.IdleFounders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
