@@ -40,7 +40,7 @@ func TestOnlyAFewForgedTokensAreCheckedAtOnce(t *testing.T) {
 	by := Issuer{Name: "issuer", Key: &rsa.PublicKey{N: new(big.Int).Lsh(big.NewInt(1), leastKeyBits)}}
 	defer func(usual []string) { publicKeyMethods = usual }(publicKeyMethods)
 	publicKeyMethods = []string{method.Alg()}
-	keys := NewKeys(slog.New(slog.DiscardHandler))
+	keys := NewKeys(slog.New(slog.DiscardHandler), "")
 	defer keys.Close()
 	var flood sync.WaitGroup
 	for range 20 * cap(checking) {

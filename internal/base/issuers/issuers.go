@@ -3,6 +3,7 @@
 package issuers
 
 import (
+	"cmp"
 	"crypto"
 	"errors"
 	"fmt"
@@ -72,7 +73,7 @@ func (k *Keys) keyFor(by Issuer, t *jwt.Token) (key jwt.VerificationKey, err err
 	}
 	all := jwt.MapClaims{}
 	_, _, _ = jwt.NewParser().ParseUnverified(t.Raw, all) // It has just been parsed into the caller's claims.
-	if err := checkKind(t.Header, all, by.IDTokens); err != nil {
+	if err := cmp.Or(checkKind(t.Header, all, by.IDTokens), checkDates(all)); err != nil {
 		return nil, err
 	}
 	key = by.Key

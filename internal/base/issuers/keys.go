@@ -39,17 +39,21 @@ var web = outbound.NewProxiedClient()
 // Keys holds JSON Web Key Sets by URL. It keeps the last good copy of each for keepKeys while its server is down.
 type Keys struct {
 	logger *slog.Logger
+	stem   string
 	mu     sync.Mutex
 	sets   map[string]*keySet
 }
 
 type keySet struct {
-	stop context.CancelFunc
+	stop  context.CancelFunc
+	saved *savedSet
 	// wanted asks for a reading before it is due.
 	wanted chan struct{}
 	// next has not begun.
 	next  atomic.Pointer[reading]
 	known atomic.Pointer[known]
+	// kept is what run last saved.
+	kept known
 }
 
 // known is the keys of the latest reading that succeeded, and some that earlier ones had.
@@ -73,7 +77,10 @@ type reading struct {
 }
 
 // NewKeys returns an empty set of sets. The caller must Close it.
-func NewKeys(logger *slog.Logger) *Keys { return &Keys{logger: logger, sets: map[string]*keySet{}} }
+// It saves each set in a file whose path begins with stem, unless that is empty.
+func NewKeys(logger *slog.Logger, stem string) *Keys {
+	return &Keys{logger: logger, stem: stem, sets: map[string]*keySet{}}
+}
 
 // Close stops reading the sets.
 func (k *Keys) Close() { k.Only("") }
@@ -83,13 +90,18 @@ func (k *Keys) Only(setURL string) {
 	if setURL != "" {
 		k.follow(setURL)
 	}
+	var dropped []*keySet
 	k.mu.Lock()
-	defer k.mu.Unlock()
 	for other, set := range k.sets {
 		if other != setURL {
-			set.stop()
+			dropped = append(dropped, set)
 			delete(k.sets, other)
 		}
+	}
+	k.mu.Unlock()
+	for _, set := range dropped {
+		set.stop()
+		set.saved.close() // It may wait for the disk, which no token should.
 	}
 }
 
@@ -98,7 +110,7 @@ func (k *Keys) follow(setURL string) *keySet {
 	defer k.mu.Unlock()
 	if k.sets[setURL] == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		set := &keySet{stop: stop, wanted: make(chan struct{}, 1)}
+		set := &keySet{stop: stop, saved: newSavedSet(k.stem, setURL), wanted: make(chan struct{}, 1)}
 		set.next.Store(&reading{done: make(chan struct{})})
 		set.known.Store(new(known))
 		k.sets[setURL] = set
@@ -115,6 +127,9 @@ func (s *keySet) run(ctx context.Context, setURL string, logger *slog.Logger) {
 			s.known.Store(s.known.Load().after(r.keys))
 		} else {
 			wait = retryPause
+			if s.known.Load().read.IsZero() { // The issuer is asked first, since it may have withdrawn a key while the node was down.
+				s.known.Store(s.saved.load())
+			}
 		}
 		if err != nil && !failed && ctx.Err() == nil {
 			logger.Warn("an issuer's published keys could not be read", "url", setURL, "error", err)
@@ -122,12 +137,28 @@ func (s *keySet) run(ctx context.Context, setURL string, logger *slog.Logger) {
 		failed = err != nil
 		close(r.done)
 		paused := time.After(rereadPause)
+		if !failed {
+			s.keep(logger)
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(wait):
 		case <-s.wanted:
 			<-paused
 		}
+	}
+}
+
+// keep saves the latest reading. Anyone can cause two readings a second, so the same keys are saved only once in half a refresh.
+func (s *keySet) keep(logger *slog.Logger) {
+	now := s.known.Load()
+	same := maps.EqualFunc(now.published, s.kept.published, func(_, _ jwt.VerificationKey) bool { return true })
+	if same && now.read.Sub(s.kept.read) < refresh/2 {
+		return
+	}
+	s.kept = *now
+	if err := s.saved.save(now); err != nil {
+		logger.Warn("an issuer's published keys could not be saved", "error", err)
 	}
 }
 

@@ -44,7 +44,7 @@ type testIssuer struct {
 
 func withIssuer(t *testing.T, test func(*testIssuer)) {
 	synctest.Test(t, func(t *testing.T) {
-		i := &testIssuer{T: t, keys: NewKeys(slog.New(slog.DiscardHandler))}
+		i := &testIssuer{T: t, keys: NewKeys(slog.New(slog.DiscardHandler), t.TempDir()+"/keys")}
 		web.Transport = i
 		test(i)
 		i.keys.Close()
@@ -97,6 +97,7 @@ func TestAnOddKeySpoilsNoOther(t *testing.T) {
 		{jwk(old, members{"kid": "other", "use": "jwt-svid"}), jwk(fresh, second)},
 		{members{"kty": "RSA", "n": 7}, members{"kty": "AKP"}, members{"kty": "oct", "k": "AAAA"}, nil, jwk(fresh, second)},
 		{jwk(old, members{"kid": "first", "use": "enc"}), jwk(fresh, second)},
+		{jwk(old, members{"kid": "first", "key_ops": []string{"encrypt"}}), jwk(fresh, members{"kid": "second", "key_ops": []string{"verify"}})},
 	} {
 		withIssuer(t, func(i *testIssuer) {
 			i.publish(0, jwk(old, first))
@@ -156,5 +157,30 @@ func TestASilentIssuersLastKeysStand(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		require.NoError(i, i.verify(fresh, nil))
 		i.requireRefused(old, nil)
+	})
+}
+
+func TestKeysOutlastARestartWhileTheirIssuerIsDown(t *testing.T) {
+	old, fresh := testKeys()
+	withIssuer(t, func(i *testIssuer) {
+		restartAfter := func(down time.Duration, failures int, keys ...any) {
+			time.Sleep(time.Second)
+			i.keys.Close()
+			time.Sleep(down)
+			i.publish(failures, keys...)
+			i.keys = NewKeys(i.keys.logger, i.keys.stem)
+		}
+		i.publish(0, jwk(old, nil))
+		require.NoError(i, i.verify(old, nil))
+		restartAfter(time.Hour, 1<<30)
+		require.NoError(i, i.verify(old, nil))
+
+		restartAfter(0, 0, jwk(fresh, nil))
+		i.requireRefused(old, nil)
+		restartAfter(keepKeys-time.Minute, 1<<30)
+		require.Error(i, i.verify(old, nil))
+		require.NoError(i, i.verify(fresh, nil))
+		restartAfter(time.Minute, 1<<30)
+		require.ErrorIs(i, i.verify(fresh, nil), ErrNoKeys)
 	})
 }

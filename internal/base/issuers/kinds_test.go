@@ -41,7 +41,7 @@ func verifyBy(by Issuer, method jwt.SigningMethod, key crypto.Signer, header, mo
 	token := jwt.NewWithClaims(method, claims)
 	maps.Copy(token.Header, header)
 	by.Name, by.Audiences = "auth", []string{"pool"}
-	_, err := NewKeys(slog.New(slog.DiscardHandler)).Verify(must(token.SignedString(key)), by, new(jwt.RegisteredClaims), time.Now())
+	_, err := NewKeys(slog.New(slog.DiscardHandler), "").Verify(must(token.SignedString(key)), by, new(jwt.RegisteredClaims), time.Now())
 	return err
 }
 
@@ -102,6 +102,7 @@ func TestOnlyAccessTokensAreTaken(t *testing.T) {
 	}
 	for _, id := range [][2]members{
 		{{"typ": "id_token+jwt"}}, {nil, {"typ": "ID"}}, {nil, {"token_use": "id"}}, {nil, {"at_hash": "h"}}, {nil, {"c_hash": "h"}}, {nil, {"nonce": "n"}},
+		{nil, {"s_hash": "h"}}, {nil, {"tokenName": "id_token", "tokenType": "JWTToken"}}, {nil, {"token_type": "id_token"}},
 	} {
 		require.ErrorIs(t, verify(false, id), ErrIDToken, id)
 		require.NoError(t, verify(true, id), id)
@@ -109,6 +110,8 @@ func TestOnlyAccessTokensAreTaken(t *testing.T) {
 	for _, other := range [][2]members{
 		{{"crit": []string{"exp"}}}, {{"typ": "at+jwt", "crit": []string{}}}, {{"typ": "logout+jwt"}}, {{"typ": "dpop+jwt"}},
 		{nil, {"typ": "Refresh"}}, {nil, {"events": members{}}},
+		{nil, {"tokenType": "refresh-token"}}, {nil, {"token_type": "refresh"}}, {nil, {"tokenName": "refresh_token", "typ": "Bearer"}},
+		{{"typ": "at+jwt"}, {"type": "RefreshToken"}}, {{"typ": "at+jwt"}, {"cnf": members{"jkt": "thumb"}}}, {nil, {"nbf": 1e19}},
 	} {
 		require.Error(t, verify(true, other), other)
 	}

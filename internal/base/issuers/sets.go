@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/MicahParks/jwkset"
@@ -56,16 +57,29 @@ func read(ctx context.Context, setURL string) (keyring, error) {
 	}
 	ring := keyring{}
 	for _, text := range set.Keys {
-		var k publishedKey
-		if json.Unmarshal(text, &k) != nil || k.Use == "enc" {
-			continue
+		var k struct {
+			publishedKey
+			Operations any `json:"key_ops"`
 		}
-		public := jwkset.JWKMarshal{KTY: k.Kty, CRV: k.Crv, N: k.N, E: k.E, X: k.X, Y: k.Y}
-		if key, err := jwkset.NewJWKFromMarshal(public, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{}); err == nil {
-			ring[k] = key.Key()
+		if json.Unmarshal(text, &k) == nil && k.Use != "enc" && allowsSignatures(k.Operations) {
+			ring.add(k.publishedKey)
 		}
 	}
 	return ring, nil
+}
+
+// allowsSignatures is false for a key whose key_ops lists only other uses.
+func allowsSignatures(operations any) bool {
+	list, _ := operations.([]any)
+	return len(list) == 0 || slices.Contains(list, "verify") || slices.Contains(list, "sign")
+}
+
+// add passes over a key that is of no use.
+func (r keyring) add(k publishedKey) {
+	public := jwkset.JWKMarshal{KTY: k.Kty, CRV: k.Crv, N: k.N, E: k.E, X: k.X, Y: k.Y}
+	if key, err := jwkset.NewJWKFromMarshal(public, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{}); err == nil {
+		r[k] = key.Key()
+	}
 }
 
 // signer returns the key that signed a token, or nil. A token with a kid is tried with each key that has it.

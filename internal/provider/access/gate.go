@@ -14,6 +14,7 @@ package access
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +112,11 @@ func New(c Config) (*Gate, error) {
 	if err := g.aside.open(c.Folder, c.Cuts); err != nil {
 		return nil, err
 	}
-	g.loginKeys = issuers.NewKeys(c.Logger)
+	savedKeys := ""
+	if c.Folder != "" {
+		savedKeys = filepath.Join(c.Folder, "login-keys")
+	}
+	g.loginKeys = issuers.NewKeys(c.Logger, savedKeys)
 	return g, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -152,14 +153,14 @@ func (g *Gate) login(token string) (Caller, error) {
 		return Caller{}, badLogin("%v", err)
 	}
 	name, _ := claim(claims, l.OperatorClaim).(string)
-	name = operatorName(name)
-	if CheckName("", name) != nil {
-		return Caller{}, badLogin("its %s must be a text of 1 to %d characters", l.OperatorClaim, MaxNameBytes)
+	if !issuers.IsName(name) {
+		return Caller{}, badLogin("its %s must be a text of valid Unicode", l.OperatorClaim)
 	}
+	name = operatorName(name)
 	var role client.Role
 	if len(l.Roles) > 0 {
-		named := claim(claims, l.RolesClaim)
-		i := slices.IndexFunc(l.Roles, func(r client.Role) bool { return includes(named, r.Name) })
+		named := rolesOf(claims, l.RolesClaim)
+		i := slices.IndexFunc(l.Roles, func(r client.Role) bool { return slices.Contains(named, r.Name) })
 		if i < 0 {
 			return Caller{}, fail.Forbidden("the login's %s names no role that this provider takes", l.RolesClaim)
 		}
@@ -184,15 +185,28 @@ func claim(claims map[string]any, path string) any {
 	return value
 }
 
-// includes looks for a name in a list, or among the words of a text such as a scope.
-func includes(claim any, name string) bool {
-	list, _ := claim.([]any)
-	text, _ := claim.(string)
-	return slices.Contains(list, any(name)) || slices.Contains(strings.Fields(text), name)
+// rolesOf returns the roles that a claim lists. Some issuers write a lone role as a text, and a "trainee medic"
+// is no "medic". So only a scope is split, and only at the spaces that OAuth puts between its names.
+func rolesOf(claims map[string]any, path string) (roles []string) {
+	switch named := claim(claims, path).(type) {
+	case string:
+		if path == "scope" || path == "scp" {
+			return strings.Split(named, " ")
+		}
+		return []string{named}
+	case []any:
+		for _, item := range named {
+			if role, isText := item.(string); isText {
+				roles = append(roles, role)
+			}
+		}
+	}
+	return roles
 }
 
 // operatorName writes each byte that a name may not have as "~" and its hex. It does
 // the same to "~" itself, so two logins never share a name, and to a leading dot.
+// A name that is too long ends in "~~", which no other has, and the SHA-256 of the whole claim.
 func operatorName(claimed string) string {
 	var name []byte
 	for i, b := range []byte(claimed) {
@@ -201,6 +215,10 @@ func operatorName(claimed string) string {
 		} else {
 			name = append(name, b)
 		}
+	}
+	if len(name) > MaxNameBytes {
+		digest := fmt.Sprintf("~~%x", sha256.Sum256([]byte(claimed)))
+		return string(name[:MaxNameBytes-len(digest)]) + digest
 	}
 	return string(name)
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Notifies func() bool
 	// Undos is that of the index's replica.
 	Undos func() int
+	// SavedKeys, if set, begins the paths of the files that keep issuers' published keys through a restart.
+	SavedKeys string
 	// Tokens gives the tokens for calls to this provider's USSs. Without it they carry none.
 	Tokens  token.Source
 	Now     func() time.Time
@@ -102,7 +104,7 @@ func New(config Config, to *api.Server) *Server {
 	if s.Subjects != nil {
 		s.Subjects.Oversee(s)
 	}
-	s.keys = issuers.NewKeys(s.Logger)
+	s.keys = issuers.NewKeys(s.Logger, s.SavedKeys)
 	s.relay = newRelay(config.Network, func() time.Duration { return s.Registry.Index().Charter().RoundTrip() })
 	s.usses, s.notifier, s.learner = newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
@@ -265,8 +267,8 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 		}
 		return nil, refuse(http.StatusUnauthorized, "the access token is no good: %v", err)
 	}
-	if name := caller.Subject; name == "" || len(name) > registry.MaxNameBytes || strings.HasPrefix(name, registry.NativeManager) {
-		return nil, refuse(http.StatusUnauthorized, "the access token's sub needs 1 to %d bytes, and may not start with %q",
+	if name := caller.Subject; !issuers.IsName(name) || len(name) > registry.MaxNameBytes || strings.HasPrefix(name, registry.NativeManager) {
+		return nil, refuse(http.StatusUnauthorized, "the access token's sub needs 1 to %d bytes of valid Unicode, and may not start with %q",
 			registry.MaxNameBytes, registry.NativeManager)
 	}
 	return caller, nil

@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -35,6 +37,12 @@ const keyBits = 2048
 type claims struct {
 	jwt.RegisteredClaims
 	Scope string `json:"scope"`
+}
+
+// UnmarshalJSON matches names exactly. Package encoding/json would take a claim "Sub", which a user may be free to set, for "sub".
+func (c *claims) UnmarshalJSON(text []byte) error {
+	type fields claims
+	return json.Unmarshal(text, (*fields)(c), jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
 }
 
 // NewKey returns a new key, as PEM.
