@@ -22,6 +22,9 @@ import (
 // its subject's limits. It is over an hour of a circle as wide as a hazard may reach.
 const sparedM2Hours = 100e6
 
+// sparedBytes is the same for stored_mib. It holds over a hundred circles.
+const sparedBytes = 16 << 10
+
 // astrayRoom holds every plan that a subject may have, and one large hazard.
 func astrayRoom(l client.Limits) (m2Hours int64) { return int64(l.HeldKm2Hours)*1e6 + sparedM2Hours }
 
@@ -46,42 +49,67 @@ func (m *Meter) CountOffNominal(ctx context.Context, subject string, id index.ID
 }
 
 func (m *Meter) countOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
-	asked, _ := index.Held(plan)
+	var asked share
+	asked.m2Hours, _ = index.Held(plan)
+	asked.bytes = index.Stored(plan)
 	e, beyondPlan := m.index.Get(id), asked
 	if e != nil && e.Kind == index.Reservation {
-		beyondPlan -= e.HeldM2Hours()
+		beyondPlan = asked.plus(share{m2Hours: e.HeldM2Hours(), bytes: e.StoredBytes()}, -1)
 	}
-	if beyondPlan <= sparedM2Hours && e != nil && e.InAir(m.proposer.Time()) {
+	inAir := e != nil && e.InAir(m.proposer.Time())
+	if inAir && beyondPlan.m2Hours <= sparedM2Hours && beyondPlan.bytes <= sparedBytes {
 		return func() {}, nil
 	}
-	operator, err := m.operators.LocalOperator(access.SubjectPrefix + subject)
+	c, err := m.localSubject(subject)
 	if err != nil {
 		return nil, err
 	}
-	c := access.Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}
-	if beyondPlan > sparedM2Hours {
-		return m.countIntent(ctx, c, client.Limits{HeldKm2Hours: c.Limits.HeldKm2Hours}, id, 1, plan) // It may go as far past the limit as an emergency.
+	if beyondPlan.m2Hours > sparedM2Hours { // It may go as far past the limits as an emergency.
+		return m.countIntent(ctx, c, client.Limits{HeldKm2Hours: c.Limits.HeldKm2Hours, StoredMiB: c.Limits.StoredMiB}, id, 1, plan)
 	}
 	if e != nil {
-		has, _ := index.Held(m.index.Whole(e).Plan)
-		asked -= has
+		whole := m.index.Whole(e).Plan
+		has, _ := index.Held(whole)
+		asked = asked.plus(share{m2Hours: has, bytes: index.Stored(whole)}, -1)
 	}
-	return m.takeAstray(ctx, c, id, max(asked, 0))
+	if inAir { // Only its size is beyond what is spared.
+		asked.m2Hours = 0
+	}
+	return m.takeAstray(ctx, c, id, asked.atLeast(share{}))
+}
+
+// AdmitFound refuses a suspended subject a new intent that is off nominal. It could otherwise close sky anywhere,
+// however many of its intents the provider cancelled.
+func (m *Meter) AdmitFound(ctx context.Context, subject string) error {
+	c, err := m.localSubject(subject)
+	if err != nil {
+		return err
+	}
+	return m.RefuseSuspended(ctx, c, index.ID{})
+}
+
+// localSubject returns a subject as the local book has it, which needs no majority.
+func (m *Meter) localSubject(subject string) (access.Caller, error) {
+	operator, err := m.operators.LocalOperator(access.SubjectPrefix + subject)
+	return access.Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, err
 }
 
 // takeAstray counts more sky off nominal until release is called, or refuses it. A suspended subject has only sparedM2Hours.
 // As with a hold, a write that may still land by then counts for holdLife.
-func (m *Meter) takeAstray(ctx context.Context, c access.Caller, id index.ID, m2Hours int64) (release func(), err error) {
-	barred, own := false, &astrayHold{c.Operator, id, m2Hours}
+func (m *Meter) takeAstray(ctx context.Context, c access.Caller, id index.ID, more share) (release func(), err error) {
+	barred, own := false, &astrayHold{c.Operator, id, more}
 	m.withTally(func(u *tally) {
-		astray, limit := u.astray[c.Operator]+u.holds.astrayWith(own), int64(c.Limits.HeldKm2Hours)*1e6
-		switch {
-		case m2Hours == 0:
-		case c.Suspended && astray > sparedM2Hours:
+		underWay := u.holds.astrayWith(own)
+		will := u.byOperator[c.Operator].plus(underWay, +1)
+		passes := func(more, will, limit int64) bool { return more > 0 && will > limit }
+		switch l := c.Limits; {
+		case c.Suspended && passes(more.m2Hours, u.astray[c.Operator]+underWay.m2Hours, sparedM2Hours):
 			barred = true
-		case limit > 0 && u.byOperator[c.Operator].m2Hours+astray > limit+astrayRoom(c.Limits):
-			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
-		default:
+		case l.HeldKm2Hours > 0 && passes(more.m2Hours, will.m2Hours+u.astray[c.Operator], int64(l.HeldKm2Hours)*1e6+astrayRoom(l)):
+			err = OverLimit("held_km2_hours", l.HeldKm2Hours)
+		case l.StoredMiB > 0 && passes(more.bytes, will.bytes, index.Allowance(int64(l.StoredMiB)<<20, 1)):
+			err = OverLimit("stored_mib", l.StoredMiB)
+		case more != share{}:
 			u.holds.astray = append(u.holds.astray, own)
 		}
 	})
@@ -102,23 +130,23 @@ func (m *Meter) takeAstray(ctx context.Context, c access.Caller, id index.ID, m2
 	}, err
 }
 
-// astrayHold is the sky that an off-nominal write at this node is about to add to an intent.
+// astrayHold is what an off-nominal write at this node is about to add to an intent.
 type astrayHold struct {
 	operator string
 	id       index.ID
-	m2Hours  int64
+	more     share
 }
 
 // astrayWith returns what own and its operator's other writes would add. Tries of one intent count once.
-func (h *holds) astrayWith(own *astrayHold) (m2Hours int64) {
-	asked := map[index.ID]int64{own.id: own.m2Hours}
+func (h *holds) astrayWith(own *astrayHold) (sum share) {
+	asked := map[index.ID]share{own.id: own.more}
 	for _, other := range h.astray {
 		if other.operator == own.operator {
-			asked[other.id] = max(asked[other.id], other.m2Hours)
+			asked[other.id] = asked[other.id].atLeast(other.more)
 		}
 	}
 	for _, more := range asked {
-		m2Hours += more
+		sum = sum.plus(more, +1)
 	}
-	return m2Hours
+	return sum
 }

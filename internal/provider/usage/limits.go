@@ -107,7 +107,7 @@ func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked sh
 			was = was.plus(flight.live, +1)
 		}
 		own := u.flights[id].astray // An intent may come back with the sky that it has.
-		was.m2Hours += own + max(0, u.astray[c.Operator]+u.holds.astrayWith(&astrayHold{operator: c.Operator})-own-astrayRoom(c.Limits))
+		was.m2Hours += own + max(0, u.astray[c.Operator]+u.holds.astrayWith(&astrayHold{operator: c.Operator}).m2Hours-own-astrayRoom(c.Limits))
 		was = was.plus(others.standing, +1)
 		for other, held := range others.byFlight {
 			if other != id { // An earlier try's hold is no grant, so it excuses nothing.

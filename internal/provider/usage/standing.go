@@ -93,7 +93,7 @@ func (m *Meter) isFarFromLimits(c access.Caller) (far bool) {
 	held := m.tally.holds.sum(c.Operator) // This comes first, so that none passes unseen from the holds to the index.
 	m.withTally(func(u *tally) {
 		held = held.plus(u.byOperator[c.Operator], +1)
-		held.m2Hours += u.astray[c.Operator] + u.holds.astrayWith(&astrayHold{operator: c.Operator})
+		held.m2Hours += u.astray[c.Operator] + u.holds.astrayWith(&astrayHold{operator: c.Operator}).m2Hours
 	})
 	return partOf(c.Limits, 3, 4).covers(held)
 }

@@ -214,3 +214,40 @@ func TestAProviderOverseesItsSubjects(t *testing.T) {
 		s.put(201, intent{}, "Accepted", s.disc(0, 100, 11*time.Minute))
 	})
 }
+
+func TestASuspendedSubjectCannotBeginAnIntentOffNominal(t *testing.T) {
+	t.Parallel()
+	s := newSubjects(t)(t)
+	s.put(201, intent{}, "Contingent", s.disc(0, 100, 0))
+	s.set(client.OperatorSettings{Suspended: true})
+	s.put(403, intent{}, "Contingent", s.disc(1, 100, 0))
+}
+
+func TestOffNominalIntentsAreHeldToStoredMiB(t *testing.T) {
+	t.Parallel()
+	newSubject := newSubjects(t)
+	for _, state := range []string{"Accepted", "Activated"} {
+		s := newSubject(t)
+		s.set(client.OperatorSettings{Limits: client.Limits{StoredMiB: 1}})
+		var intents []intent
+		for k := range 12 {
+			intents = append(intents, s.put(201, intent{}, state, s.disc(swarmDegrees*float64(k), 100, 0)))
+		}
+		status := 0
+		for k, i := range intents {
+			extents := make([]object, 4000)
+			for n := range extents {
+				extents[n] = s.disc(swarmDegrees*float64(k)+1e-6*float64(n), 5, 0)
+			}
+			if status, _ = s.call(s.bearer, http.MethodPut, "/dss/v1/operational_intent_references/"+i.id+"/"+i.ovn, object{
+				"extents": extents, "state": "Nonconforming", "uss_base_url": s.URL, "new_subscription": object{"uss_base_url": s.URL},
+			}); status != http.StatusOK {
+				break
+			}
+		}
+		require.Equal(t, http.StatusForbidden, status, state)
+		if last := len(intents) - 1; state == "Activated" { // No limit refuses a true stray.
+			s.put(200, intents[last], "Contingent", s.disc(swarmDegrees*float64(last), 500, 0))
+		}
+	}
+}

@@ -66,6 +66,8 @@ func (e *Entry) alarm() (at int64, ok bool) {
 	switch {
 	case e == nil || !e.State.Flying() || e.Flight != ID{}:
 		return 0, false
+	case e.astray.isPending():
+		return e.astray.ends - OverdueLead, true
 	case e.Source == FromStandard:
 		return e.Expires - OverdueLead, !e.Overdue
 	case e.former:
@@ -130,6 +132,10 @@ func (s *state) ringAlarms() (done bool) {
 func (s *state) ring(r row) {
 	e := *r.entry
 	switch {
+	case e.astray.isPending():
+		s.overstayAstray(&e)
+		e.astray = e.astray.marked(true)
+		s.write(r, &e, nil)
 	case e.Source == FromStandard:
 		s.overstay(&e)
 		e.Overdue, e.Expires = true, s.expiryOf(&e)

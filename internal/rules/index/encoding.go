@@ -268,6 +268,9 @@ func (e *Entry) fields(k *codec) {
 		k.flag(&e.Plain)
 		k.flag(&e.Unactivated)
 		number(k, &e.Under)
+		if k.gated >= 5 && optional(k, &e.astray) {
+			e.astray.fields(k)
+		}
 	}
 	number(k, &e.Priority)
 	k.text(&e.Owner)

@@ -233,6 +233,8 @@ type Entry struct {
 	Plain bool
 	// Unactivated is set for a standard intent that went off nominal without being cleared as Activated.
 	Unactivated bool
+	// astray is set only for a standard intent that is off nominal, and last written at version 5 or later.
+	astray *astray
 	// Under is the lowest declared priority that a Shared one was granted to overlap, or zero if that is not known.
 	Under int32
 	// edition's switches are set if an earlier release wrote this version: see editions.go.

@@ -82,6 +82,10 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 func (e *Entry) overdue() (from int64, place geo.Box) {
 	switch {
 	case e.Overdue:
+	case e.astray.isPending():
+		return e.astray.ends, e.astray.place
+	case e.astray != nil:
+		return e.Expires, e.astray.place
 	case e.Source == FromStandard:
 		return e.Expires, e.Plan.BoxAround(0, e.Plan.Len()).Grown(HazardReachM)
 	case e.before4:

@@ -45,3 +45,34 @@ func TestOneRightClockOfThreeKeepsARivalOffAnIntentThatEndedInAnOutage(t *testin
 	s.must(Deferred, "b", s.fresh(flight("rival", pad(now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })))
 	s.file("b", flight("elsewhere", disc(90_000, 1000, 30, now, now+minute)))
 }
+
+// strayIntent is off its plan of half an hour, at 2,000 m east and north, until the given time.
+func (p pool) strayIntent(until int64) *Entry {
+	p.activeIntent(0, 30*minute)
+	c := flight("intent", pad(0, 30*minute), disc(2000, 2000, 30, 0, until))
+	c.Kind, c.Source, c.Standard = Hazard, FromStandard, &Standard{State: Nonconforming}
+	v := p.ApplyPrepared("a", p.PrepareCommand("a", p.fresh(c)))
+	require.True(p.t, v.Outcome.OK(), v.Reason)
+	return v.Entry
+}
+
+func TestAStrayIntentKeepsItsLastSkyAfterAFalsePresent(t *testing.T) {
+	s := newSeats(t)
+	s.strayIntent(20 * minute)
+	s.skew(25*minute, "a", "b", "c")
+	s.start("a", "b", "c")
+	s.run(5 * second)
+	s.skew(0, "a", "b", "c")
+	s.run(21 * minute)
+	require.NoError(t, s.Verify())
+	require.True(t, s.refusesAt(2000, 2000))
+	s.run(overstayLife)
+	require.False(t, s.refusesAt(2000, 2000))
+}
+
+func TestAnAnswerThatMayComeAfterAStraysVolumeEndsKeepsOffIt(t *testing.T) {
+	s := newSeats(t)
+	ends := s.Present() - t0 + 3*second
+	s.strayIntent(ends)
+	s.must(Refused, "b", s.fresh(flight("rival", disc(2000, 2000, 30, ends, ends+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })))
+}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -15,6 +16,54 @@ import (
 
 // sparedHazardBytes holds a few dozen circles, or a hundred corners.
 const sparedHazardBytes = 4 << 10
+
+// astray is what an intent's entry must know of its off-nominal volumes, which may be in another. It is immutable.
+type astray struct {
+	// began is when the flight began. The planned volumes that are left may all lie ahead.
+	began int64
+	// ends is when the first off-nominal volume ends, or zero if none does before the intent.
+	ends int64
+	// place holds all the intent's volumes.
+	place geo.Box
+	// overdue says that the index has published its hazard for that end.
+	overdue bool
+}
+
+func (a *astray) fields(k *codec) {
+	number(k, &a.began)
+	number(k, &a.ends)
+	number(k, &a.place.West)
+	number(k, &a.place.Width)
+	number(k, &a.place.South)
+	number(k, &a.place.North)
+	k.flag(&a.overdue)
+}
+
+// isPending reports whether an off-nominal volume is still to end before its intent. a may be nil.
+func (a *astray) isPending() bool { return a != nil && a.ends != 0 && !a.overdue }
+
+// marked returns a copy that is overdue or not. a may be nil.
+func (a *astray) marked(overdue bool) *astray {
+	if a == nil {
+		return nil
+	}
+	return &astray{a.began, a.ends, a.place, overdue}
+}
+
+// newAstray describes a write of the volumes whole, of which offNominal are a hazard. That and old may be nil.
+func (s *state) newAstray(old *Entry, whole, offNominal *geo.Plan) *astray {
+	start, last := whole.Span()
+	a := &astray{began: start, place: whole.BoxAround(0, whole.Len())}
+	if old != nil && old.InAir(s.present()) {
+		a.began = min(start, old.began())
+	}
+	for i := 0; offNominal != nil && i < offNominal.Len(); i++ {
+		if _, end := offNominal.Times(i); s.clock.now < end && end < cmp.Or(a.ends, last) {
+			a.ends = end
+		}
+	}
+	return a
+}
 
 // applyOffNominal writes an intent that is off nominal. It needs no search, since it clears nothing new.
 func (f *filing) applyOffNominal(s *state, old row) *Verdict {
@@ -63,6 +112,12 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 		s.write(row{}, hazard, newShape(added))
 	}
 	_, e.Expires = f.Plan.Span()
+	if s.version() >= 5 {
+		if kept == nil {
+			added = f.Plan
+		}
+		e.astray = s.newAstray(old.entry, f.Plan, added)
+	}
 	s.write(old, e, sh)
 	s.withdraw(was)
 	return &Verdict{Outcome: Done, Entry: e}
@@ -138,8 +193,16 @@ func (e *Entry) InAir(present int64) bool {
 	if e.Source != FromStandard {
 		return e.underWay(present)
 	}
+	return e.State.Flying() && !e.Unactivated && e.began() <= present+ClockLead
+}
+
+// began is when a standard intent's flight began, or is to.
+func (e *Entry) began() int64 {
+	if e.astray != nil {
+		return e.astray.began
+	}
 	start, _ := e.Plan.Span()
-	return e.State.Flying() && !e.Unactivated && start <= present+ClockLead
+	return start
 }
 
 // asksNoMore reports whether a standard commit asks, from now on, only for volumes that its intent
@@ -160,6 +223,33 @@ func (f *filing) asksNoMore(s *state) bool {
 	return end <= s.clock.now
 }
 
+// overstayAstray acts as the first off-nominal volume ends with no new version. A USS that said "my drone is here
+// for ten seconds" has fallen silent. The intent goes on, but perhaps only with the route that the drone has left, and
+// nothing shows which volume is which. So each off-nominal volume is kept for overstayLife past its end.
+func (s *state) overstayAstray(e *Entry) {
+	var kept []geo.Volume
+	for _, v := range s.endingAstray(e) {
+		v.Start, v.End = v.End, max(v.End, s.present())+overstayLife
+		kept = append(kept, v)
+	}
+	if p, err := geo.NewPlan(kept); err == nil {
+		s.publishHazard(e, p)
+	}
+}
+
+// endingAstray returns the off-nominal volumes that end before their intent, but for any that were over when it was written.
+func (s *state) endingAstray(e *Entry) []geo.Volume {
+	hazard := e
+	if e.Kind != Hazard {
+		hazard = s.hazardOf(e.ID, e.Owner).entry
+	}
+	if hazard == nil || e.astray == nil || e.astray.ends == 0 {
+		return nil
+	}
+	_, last := s.whole(e).Span()
+	return slices.DeleteFunc(hazard.Plan.Volumes(), func(v geo.Volume) bool { return v.End < e.astray.ends || v.End == last })
+}
+
 // overstay keeps the last volumes of a standard intent whose time is about to end.
 // The standard gives a DSS no positions, so that is all that is known of its drone.
 func (s *state) overstay(e *Entry) {
@@ -172,9 +262,15 @@ func (s *state) overstay(e *Entry) {
 			last = append(last, v)
 		}
 	}
-	if p, err := geo.NewPlan(last); err == nil {
-		s.publishHazard(e, p)
+	p, err := geo.NewPlan(last)
+	if err != nil {
+		return
 	}
+	if drawn := s.indexHazard(e.ID).entry; drawn != nil && e.astray != nil { // What overstayAstray has kept stays.
+		both, _ := geo.NewPlan(append(last, drawn.Plan.Volumes()...))
+		p = cmp.Or(both, p)
+	}
+	s.publishHazard(e, p)
 }
 
 // whole joins an intent's plan and its off-nominal volumes. Outside the ordered step it needs mu.

@@ -17,7 +17,9 @@ func (c *Overrule) prepare(s *state, party string) step {
 		}
 		held, err := geo.NewPlan(s.stillHeld(e))
 		if drawn := s.indexHazard(e.ID).entry; drawn != nil && !e.Overdue && !s.before4.Load() { // See coverIntent.
-			held, err = geo.NewPlan(append(s.stillHeld(e), drawn.Plan.Volumes()...))
+			if both, tooMany := geo.NewPlan(append(s.stillHeld(e), drawn.Plan.Volumes()...)); tooMany == nil || s.version() < 5 {
+				held, err = both, tooMany
+			}
 		}
 		if err != nil { // It has no volume so soon.
 			return closing(s)
@@ -41,9 +43,11 @@ func (s *state) orphanID(e *Entry) ID {
 func (s *state) stillHeld(e *Entry) (held []geo.Volume) {
 	whole := s.whole(e)
 	_, last := whole.Span()
-	for _, v := range whole.Volumes() {
+	for i, v := range whole.Volumes() {
 		if v.End == last {
 			v.End = max(last+overstayLife, e.Expires)
+		} else if isAstray := e.Kind == Hazard || i >= e.Plan.Len(); isAstray && e.astray != nil {
+			v.End += overstayLife
 		}
 		held = appendDuring(held, v, s.clock.now, s.mayBe(s.present())+HazardLife)
 	}

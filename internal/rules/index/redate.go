@@ -127,6 +127,9 @@ func (s *state) idsOf(wanted func(*Entry) bool) (ids []ID) {
 // rearmIntents takes back the hazard of each standard intent that only a false present made overdue, so that its alarm rings when it truly ends.
 func (s *state) rearmIntents() {
 	early := func(e *Entry) bool {
+		if a := e.astray; a != nil && a.overdue && a.ends > s.present()+MaxForesight+ClockLead {
+			return true
+		}
 		if e.Source != FromStandard || !e.Overdue {
 			return false
 		}
@@ -139,7 +142,7 @@ func (s *state) rearmIntents() {
 		}
 		r := s.row(id)
 		e := *r.entry
-		e.Overdue, e.Expires = false, s.expiryOf(&e)
+		e.Overdue, e.Expires, e.astray = false, s.expiryOf(&e), e.astray.marked(false)
 		s.write(r, &e, nil)
 	}
 }

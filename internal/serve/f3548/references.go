@@ -150,7 +150,7 @@ func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wi
 	} else {
 		s.turns.GiveWay(ctx, id, plan)
 	}
-	release, err := s.admit(ctx, c.caller.Subject, id, put, plan)
+	release, err := s.admit(ctx, c, id, put, plan)
 	if err != nil {
 		return s.settleRefusal(ctx, c, id, err)
 	}
@@ -159,13 +159,18 @@ func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wi
 }
 
 // admit holds a write to its subject's limits and suspension, and counts it until release is called.
-func (s *Server) admit(ctx context.Context, subject string, id index.ID, put *wire.PutReference, plan *geo.Plan) (release func(), err error) {
-	switch state := index.State(put.State); {
+func (s *Server) admit(ctx context.Context, c *call, id index.ID, put *wire.PutReference, plan *geo.Plan) (release func(), err error) {
+	switch subject, state := c.caller.Subject, index.State(put.State); {
 	case s.Subjects == nil:
 		return func() {}, nil
 	case put.Constraint:
 		return func() {}, s.Subjects.AdmitConstraint(ctx, subject)
 	case state >= index.Nonconforming:
+		if c.version() == "" {
+			if err := s.Subjects.AdmitFound(ctx, subject); err != nil {
+				return nil, err
+			}
+		}
 		return s.Subjects.CountOffNominal(ctx, subject, id, plan)
 	default:
 		return s.Subjects.CountIntent(ctx, subject, id, state, int(put.GetPriority()), plan)

@@ -62,10 +62,13 @@ func (f *filing) check() *Result {
 
 // lastFirstState is the highest state in which an intent may be created.
 func (f *filing) lastFirstState() index.State {
-	if f.before4 {
+	switch {
+	case f.before4:
 		return index.Accepted
+	case f.version() < 5:
+		return index.Activated
 	}
-	return index.Activated
+	return index.Contingent
 }
 
 func (f *filing) prepare() (err error) {
@@ -119,12 +122,7 @@ func (f *filing) apply(s *state) *Result {
 	if refusal != nil {
 		return refusal
 	}
-	was, sub, refusal := f.subscription(s, old)
-	room := maxWide
-	if old != nil { // A flight in the air can still replace its own.
-		room += maxWide / 10
-	}
-	refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, room))
+	was, sub, refusal := f.admit(s, old)
 	if refusal != nil {
 		return refusal
 	}
@@ -170,6 +168,41 @@ func (f *filing) apply(s *state) *Result {
 	return f.announce(s, old, f.next, held)
 }
 
+// admit makes the checks that come before the key's. It returns the subscription to attach, if any, as it is and as it must become.
+func (f *filing) admit(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
+	if f.version() < 5 {
+		return f.admitVersion4(s, old)
+	}
+	was, sub, refusal = f.subscription(s)
+	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old)); refusal != nil {
+		return nil, nil, refusal
+	}
+	var has *Subscription
+	if old != nil {
+		has = s.subscriptions.get(old.Subscription)
+	}
+	refusal = f.checkRoom(s, has, was, sub)
+	if refusal != nil && index.State(f.put.State) >= index.Nonconforming {
+		return has, has, nil // A stray's sky is closed even if neighbours have used up the subscriptions.
+	}
+	return was, sub, refusal
+}
+
+// checkRoom holds the change from was to sub to the provider's limits. has is the intent's subscription so far. Any may be nil.
+func (f *filing) checkRoom(s *state, has, was, sub *Subscription) *Result {
+	if was == nil && s.goesWith(has, f.id) {
+		was = has
+	}
+	all, wide := maxSubscriptions, maxWide
+	if index.State(f.put.State) != index.Accepted { // It must have one, so bookings leave it a tenth more.
+		all, wide = all+all/10, wide+wide/10
+	}
+	if was == nil && sub != nil && s.subscribed[f.party] >= all {
+		return tooManySubscriptions(f.party)
+	}
+	return f.checkWidth(s, was, sub, wide)
+}
+
 // checkAuthority keeps a provider from closing the sky with a token that it issued to itself.
 func (f *filing) checkAuthority() *Result {
 	if f.put.Constraint && !f.machine.hasAuthority(f.party) {
@@ -189,6 +222,10 @@ func (f *filing) tether(old *Reference) *Result {
 	if index.State(f.put.State) < index.Nonconforming {
 		return nil
 	}
+	if old == nil {
+		f.next.cleared = f.next.extent.wire()
+		return f.checkFound()
+	}
 	f.next.cleared = cmp.Or(old.cleared, old.extent.wire())
 	cleared, x := fromWire(f.next.cleared), f.next.extent
 	if !cleared.box.Grown(index.HazardReachM).Holds(x.box) || x.end > max(cleared.end, f.latest())+hazardOverrun {
@@ -202,6 +239,23 @@ func (f *filing) tether(old *Reference) *Result {
 		return nil
 	}
 	return f.checkReach(old, cleared.box)
+}
+
+// checkFound bounds an intent that begins off nominal, as when a USS has deleted one and finds its drone still
+// in the air. No clearance says where that could be, so it gets no more sky than one drone that has been found.
+func (f *filing) checkFound() *Result {
+	const mostKm2 = index.DrawnWidthM * index.DrawnWidthM / 1e6
+	km2, x := 0.0, f.next.extent
+	for i := range f.plan.Len() {
+		if f.plan.Leads(i) {
+			km2 += f.plan.AreaKm2(i)
+		}
+	}
+	if km2 > mostKm2 || !x.box.Fits(foundSpreadM) || x.end > f.latest()+hazardOverrun {
+		return refuse(Invalid, "extents: a new intent that is off nominal may cover %.0f km², must fit a square of %d km, "+
+			"and must end within %d minutes", mostKm2, foundSpreadM/1000, hazardOverrun/minute)
+	}
+	return nil
 }
 
 // checkReach keeps a hazard no larger than its drone could reach. One small volume
@@ -227,9 +281,9 @@ func (f *filing) checkReach(old *Reference, cleared geo.Box) *Result {
 }
 
 // subscription returns the one to attach, if any, as it is and as it must become.
-func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
+func (f *filing) subscription(s *state) (was, sub *Subscription, refusal *Result) {
 	if implicit := f.put.NewSubscription; implicit != nil {
-		return f.implicitSubscription(s, old, implicit)
+		return nil, f.implicitSubscription(s, implicit), nil
 	} else if len(f.put.Subscription) == 0 {
 		return nil, nil, nil
 	}
@@ -249,19 +303,12 @@ func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription,
 	return was, was, nil
 }
 
-func (f *filing) implicitSubscription(s *state, old *Reference, implicit *wire.ImplicitSubscription) (was, sub *Subscription, refusal *Result) {
-	room := maxSubscriptions
-	if old != nil { // A flight in the air can always replace its own.
-		room += maxSubscriptions / 10
-	}
-	if s.subscribed[f.party] >= room {
-		return nil, nil, tooManySubscriptions(f.party)
-	}
+func (f *filing) implicitSubscription(s *state, implicit *wire.ImplicitSubscription) *Subscription {
 	id := f.fresh("subscription")
 	for s.subscriptions.get(id) != nil {
 		id = derive("subscription", id[:])
 	}
-	return nil, f.newSubscription(id, f.next.extent, &wire.Subscription{
+	return f.newSubscription(id, f.next.extent, &wire.Subscription{
 		Url: implicit.Url, Intents: true, Constraints: implicit.Constraints, Implicit: true,
-	}), nil
+	})
 }

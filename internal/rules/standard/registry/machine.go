@@ -217,6 +217,9 @@ type command struct {
 	legacy, former, before4 bool
 }
 
+// version is the pool version in force. A command that was read before a gate is read again after it.
+func (c *command) version() versions.Pool { return c.machine.PoolVersion() }
+
 // latest is the time from which a limit on how far ahead counts. Pool time, which served before format 4, may trail by a whole outage.
 func (c *command) latest() int64 {
 	if c.before4 {

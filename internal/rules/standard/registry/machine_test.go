@@ -23,7 +23,7 @@ import (
 
 const epoch = 1_800_000_000_000_000
 
-func newIndex(t testing.TB) *index.Index {
+func newIndex(t testing.TB, edits ...func(*charter.Charter)) *index.Index {
 	key := func(seed byte) ed25519.PublicKey { return bytes.Repeat([]byte{seed}, ed25519.PublicKeySize) }
 	pact, err := charter.New("test", time.Millisecond, []charter.Provider{
 		{ID: "a", Key: key(1), MaxPriority: 9, Nodes: []charter.Node{{Name: "a1", PeerAddr: "a:1", Key: key(2)}}},
@@ -31,6 +31,9 @@ func newIndex(t testing.TB) *index.Index {
 	})
 	require.NoError(t, err)
 	pact.Authorities = []charter.Authority{{ID: "fire", Provider: "a"}}
+	for _, edit := range edits {
+		edit(pact)
+	}
 	x, err := index.New(pact)
 	require.NoError(t, err)
 	return x
@@ -172,8 +175,8 @@ func TestResultsDependOnlyOnTheLog(t *testing.T) {
 	})
 }
 
-func busyMachine(t testing.TB) (*Machine, *traffic) {
-	m := newMachine(t)
+func busyMachine(t testing.TB, edits ...func(*charter.Charter)) (*Machine, *traffic) {
+	m := New(newIndex(t, edits...), "a")
 	w := &traffic{rand.New(rand.NewPCG(1, 2)), m, epoch}
 	for range 400 {
 		m.run(w.next())
@@ -183,9 +186,9 @@ func busyMachine(t testing.TB) (*Machine, *traffic) {
 	return m, w
 }
 
-// The figure changes only with a new format. It must be the same on every processor.
+// The figure of a released version never changes. It must be the same on every processor.
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
-	m, _ := busyMachine(t)
+	m, _ := busyMachine(t, func(c *charter.Charter) { c.SetInForce(4) })
 	hash := m.state.Load().hash([32]byte{})
 	require.Equal(t, "7561bb53cb673a8bf7cc909ed6f3908c2089c9cfe12d5aff245cccb1cac03b82", hex.EncodeToString(hash[:]))
 }

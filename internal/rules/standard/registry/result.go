@@ -31,7 +31,9 @@ const (
 	// an intent that it serves, and how long it can be read once it has ended.
 	lateness = 5 * minute
 	// hazardOverrun is how long a hazard may outlast its flight's clearance, until it is renewed.
-	hazardOverrun  = 60 * minute
+	hazardOverrun = 60 * minute
+	// foundSpreadM is how far apart the volumes of a new off-nominal intent may lie. It holds a delivery's route.
+	foundSpreadM   = 20_000
 	wideM          = 10_000
 	maxURLBytes    = 512
 	maxStatuses    = 1000 // that one provider has set

@@ -172,6 +172,15 @@ func (s *state) hasDependents(subscription index.ID) (has bool) {
 	return has
 }
 
+// goesWith reports whether a subscription, which may be nil, ends when one of its intents leaves it.
+func (s *state) goesWith(sub *Subscription, intent index.ID) (alone bool) {
+	if sub == nil || !sub.Implicit {
+		return false
+	}
+	s.eachDependent(sub.ID, func(id index.ID) bool { alone = id == intent; return alone })
+	return alone
+}
+
 func (s *state) schedule(sub *Subscription) {
 	if !s.hasDependents(sub.ID) {
 		s.lapses.Set(sub.lapse())

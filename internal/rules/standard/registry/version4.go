@@ -1,0 +1,18 @@
+package registry
+
+// This file has the rules of pool version 4 that version 5 replaced. Delete it with support for version 4.
+
+import "cmp"
+
+// admitVersion4 gives any update a tenth more subscriptions, and spares no stray.
+func (f *filing) admitVersion4(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
+	all, wide := maxSubscriptions, maxWide
+	if old != nil {
+		all, wide = all+all/10, wide+wide/10
+	}
+	if f.put.NewSubscription != nil && s.subscribed[f.party] >= all {
+		return nil, nil, tooManySubscriptions(f.party)
+	}
+	was, sub, refusal = f.subscription(s)
+	return was, sub, cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, wide))
+}
