@@ -35,3 +35,14 @@ A drone that is first heard over 10 km from its plan keeps only its place. A fli
 | **One trail for each, with a small plan that holds no time** | Chosen. `Judge` takes it as it takes a flight |
 
 No quota counts a trail, so reports keep one for at most an hour. Otherwise an operator could gather hazards past its limit on live flights.
+
+## What stays open
+
+No fix was built for these. Each has a known-issue test in `index/place_known_test.go`.
+
+| Case | Idea | Why not |
+|---|---|---|
+| An activated flight is not warned of a drone that lingers in silence | Flag it once the place has been unbooked for a few seconds | A drone may report every 45 s on legs of 10 s. Each such drone would flag all its followers |
+| A false `ground`, or a fix that is under 1 km wrong, frees a true place | Doubt a `ground` away from any pad | An emergency landing is away from any pad, and the index has no terrain. That drone would turn contingent |
+| | Scale the 1 km by the stated accuracy | Most reports state none, and a wrong fix states a good one |
+| A false first fix keeps a true drone in doubt | Let several reports that agree end the doubt | A receiver that is stuck on a false fix agrees with itself too, and would then free a true stray's place |

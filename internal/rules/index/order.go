@@ -56,9 +56,13 @@ func (e *Entry) needsLanding(c *Sight) bool {
 
 // noteLanding is for a report from the ground, before it frees any place. A clock that is an hour fast would
 // date the landing so that it silenced an hour of true reports. So it counts only from as late as any true one can be.
+//
+// A drone may be switched off seconds after it lands, well within the 14 s for which its place would stand.
+// So that place now stands for no more reports than it can have so far, and the next few from the ground free it.
 func (s *state) noteLanding(e *Entry, c *Sight) {
 	if e.landsBy(c) {
 		e.landing = landing{c.Fix, max(e.landing.dated, min(c.Dated, s.soonestPossible()+ReportLead))}
+		e.Places = e.Places.edited(func(p *Place) { p.Through = p.datedBy(s.runTime()) })
 	}
 }
 

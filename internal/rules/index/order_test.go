@@ -136,3 +136,41 @@ func TestALandingLiftsWhatAReportFromThePlanWould(t *testing.T) {
 		require.Equal(t, gated, p.Get(silent.ID).State == Activated, "its place had lapsed")
 	})
 }
+
+func TestADroneThatIsSwitchedOffSecondsAfterItLandsGetsNoHazard(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		f := p.fly("a", flight("f", pad(0, hour)))
+		for now := range int64(5) {
+			p.tick(now * second)
+			p.report(f, 1000, 5, now*second, now > 0)
+		}
+		p.tick(3 * minute)
+		require.Equal(t, gated, len(p.Hazards(f.ID)) == 0)
+	})
+}
+
+func TestALandingCutsNoPlaceShortOfAReportThatItStoodFor(t *testing.T) {
+	for dated := 5 * second; dated <= 10*second; dated += second {
+		p := newPool(t)
+		f := p.fly("a", flight("f", pad(0, 30*second), disc(1500, 1000, 30, 0, hour)))
+		p.hover(f, 1000)
+		p.tick(5 * second)
+		p.report(f, 1000, 50, dated, false)
+		for _, before := range []int64{2 * second, 1} {
+			p.report(f, 1000, 0, dated-before, true)
+		}
+		p.tick(40 * second)
+		require.True(t, p.refusesAt(1000, 1000), dated)
+	}
+}
+
+func TestAPlaceThatALandingHasCutStandsForNothingInAStaleCopy(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	stale := p.sight("a", f, 1000, 1000)
+	p.report(f, 1000, 0, second, true)
+	p.tick(10 * second)
+	_, needed := p.Judge(stale, Report{Point: at(1000, 1000), AltitudeM: 50, Time: t0 + 4*second})
+	require.True(t, needed)
+}

@@ -38,6 +38,8 @@ const (
 
 	// A drone is no faster than this, in metres a second, and a fix no further from the truth than jumpSlackM.
 	fastestMS, jumpSlackM = 150, 1000
+	// paceSlack is how much sooner after its date one report may arrive than another.
+	paceSlack = 2 * second
 	// fixSteps is how many steps of a Fix make a degree.
 	fixSteps = 10_000
 )
@@ -117,6 +119,8 @@ type Place struct {
 
 	// The rest came with pool version 5. fringed says that the last volume of Space is a fringe: see blur.go.
 	fringed bool
+	// paced says that the place stands only for reports that are dated no later than datedBy.
+	paced bool
 	leash
 }
 
@@ -135,6 +139,7 @@ func (p *Place) fields(k *codec) {
 	number(k, &p.lapses)
 	if k.gated >= 5 {
 		k.flag(&p.fringed)
+		k.flag(&p.paced)
 		p.leash.fields(k)
 	}
 	k.digested(&p.Space, &p.digest)
@@ -170,6 +175,15 @@ func (p *Place) freedBy(at Fix, dated int64) bool {
 
 // logged is the run time at which a report made the place.
 func (p *Place) logged() int64 { return p.lapses - placeLife }
+
+// datedBy is the latest date of a report that the place can have stood for by a run time. A drone's clock
+// runs no faster than that, and a report that seems to say otherwise is logged.
+func (p *Place) datedBy(run int64) int64 {
+	if !p.paced {
+		return p.Through
+	}
+	return min(p.Through, p.Dated+run-p.logged()+paceSlack)
+}
 
 func (p *Place) doubtedBefore(dated int64) bool { return p.doubted && p.Through < dated }
 
@@ -270,7 +284,7 @@ func (s *state) redated(ps Places, made int64) Places {
 			p.Through = latest
 		}
 		if p.Dated > latest {
-			p.Dated = made
+			p.Dated, p.paced = made, false
 		}
 	})
 }

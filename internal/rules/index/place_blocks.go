@@ -102,6 +102,13 @@ func (x *placeIndex) replace(old, e *Entry) {
 	x.count.Store(int64(len(x.handles)))
 }
 
+func (x *placeIndex) has(p *Place) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	_, found := x.handles[p]
+	return found
+}
+
 // placeTest is that test, as of one command.
 type placeTest struct {
 	places *placeIndex

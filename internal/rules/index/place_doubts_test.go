@@ -122,6 +122,7 @@ func TestAReportGetsAPlaceIfTheOneThatStoodForItHasGone(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, 30*second), disc(1500, 1000, 30, 0, hour)))
 	p.hover(f, 1000)
+	p.tick(10 * second)
 	slow := p.reportOf(f, 1000, 1000, 50, 10*second)
 	require.NotZero(t, slow.Stands)
 	p.tick(15 * second)
@@ -145,4 +146,15 @@ func TestAPadsPlaceHoldsADroneJustUnderItsFloor(t *testing.T) {
 	f := p.fly("a", flight("f", pad(0, hour)))
 	p.report(f, 1000, -3, 0, false)
 	require.True(t, p.Get(f.ID).Places.Newest().Space.Contains(at(1000, 1000), -3, 0))
+}
+
+func TestAFastDroneThatReportsSeldomIsNotDoubted(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", rectangle(900, 950, 30_000, 100, 0, hour)))
+	p.report(f, 1000, 50, -45*second, false)
+	for now := int64(0); now < 120; now += 15 {
+		p.tick(now * second)
+		p.hover(f, float64(5000+100*now))
+		require.Len(t, p.Get(f.ID).Places, 1, "after %d s", now)
+	}
 }

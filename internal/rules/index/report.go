@@ -15,6 +15,8 @@ const (
 	renewalLead = AnswerTime + 2*second
 	// givingStand is for how long a place stands for reports that give back.
 	givingStand = 7 * second
+	// A jump is timed from a place's Through. So a drone that is faster than fastMS gets only fastStand, or its next report would pass for one.
+	fastMS, fastStand = 50, 4 * second
 	// nearPlanM is how far outside its plan a drone is still near it, if its position is good to nearErrorM.
 	nearPlanM, nearErrorM = 40, 15
 	// A drone that has gone this share of a hazard's radius, or so far up or down, is logged again. So a hazard that is drawn later still holds it.
@@ -120,6 +122,9 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	if r.GivesBack {
 		stand = givingStand
 	}
+	if e.fliesFastTo(r) {
+		stand = fastStand
+	}
 	if e.mayBeCut(left, r.Time) {
 		if shorter := Shortened(plan, r.Cuts); shorter != nil && VolumeAt(shorter, r.Point, r.AltitudeM, when) != 0 {
 			plan, c.Cuts, c.CustodySince = shorter, r.Cuts, e.CustodySince
@@ -142,12 +147,19 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	}
 }
 
+// fliesFastTo reports whether a drone has flown faster than fastMS from its believed place to a report.
+func (e *Entry) fliesFastTo(r Report) bool {
+	last := e.Places.Believed()
+	return last != nil && geo.DistanceM(last.Point(), r.Point) > float64(heldAcrossM+fastMS*max(0, r.Time-last.Dated)/second)
+}
+
 // standing returns the Seq of one of the places left that stands for a report from the air, or zero. For
 // a report that is news, only the newest does, and only if the report would leave state and hazard as they are.
 func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
-	s, newest := x.state.Load(), e.Places.Newest()
+	s, run, newest := x.state.Load(), x.RunTime(), e.Places.Newest()
 	stands := func(p *Place) bool {
-		return c.Dated <= p.Through && p.lapses >= x.RunTime()+leastLife && p.holds(e.Plan, r)
+		isInTime := c.Dated <= p.datedBy(run) && p.lapses >= run+leastLife
+		return isInTime && p.holds(e.Plan, r) && s.places.has(p) // A landing may have cut it short, by an earlier run time, since e was read.
 	}
 	if !e.isNews(c.Dated, c.Course) {
 		if at := slices.IndexFunc(left, stands); at >= 0 {

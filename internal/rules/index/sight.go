@@ -274,7 +274,7 @@ func mayCopy(p *geo.Plan, volumes []int) bool {
 func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	p, copied := *space, mayCopy(e.Plan, c.Volumes)
 	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
-	p.seq, p.lapses = s.seq, s.runTime()+placeLife
+	p.seq, p.lapses, p.paced = s.seq, s.runTime()+placeLife, s.version() >= 5
 	p.doubted, p.fringed = c.jumpsFrom(e.Places), c.Blur != Blur{}
 	if p.doubted || len(e.Places) >= roomyPlaces {
 		p.Through = p.Dated
