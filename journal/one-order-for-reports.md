@@ -24,4 +24,8 @@ A landing could silence true reports, if it were false or dated too late. So it 
 
 ## What is left
 
-A late report from outside the plan still raises an alarm if the later ones from inside were not logged. The next report lifts it. A drone that is switched off within 14 s of its last logged report from the air keeps its place, since that may stand for a report which is later than the landing.
+A late report from outside the plan still raises an alarm if the later ones from inside were not logged. The next report lifts it. A drone that is switched off within about 3 s of [its landing](bug-drone-switched-off-after-landing.md) keeps its place, since that may stand for a report which is later than the landing.
+
+## The checker
+
+It now fails a run in which an older report makes a stray's flight `activated`, and the load has a habit, `swerving`, that sends reports in that order. It also watches drones that are far from their plans, and a jump of over 3 km no longer ends a watch, where that took 10 km. It still cannot place a height above the ground, does not watch a cancelled flight's later reports, and takes a rough position as exact.

@@ -17,8 +17,10 @@ const (
 	keptFor = int64(5 * time.Minute / time.Microsecond)
 	// keptAhead is for how long from its clearance nobody is let into a position that no plan holds.
 	keptAhead = int64(70 * time.Second / time.Microsecond)
-	// promisedReachM is how far from its plan a drone keeps its sky.
-	promisedReachM = 5000
+	// No report that is dated mostLead ahead of its sending is taken.
+	mostLead = int64(time.Minute / time.Microsecond)
+	// A position that is over believedM from its plan may be the false one of two, so even a jump from it frees it.
+	believedM = 5000
 	// hazardReach is longer than any hazard lasts, unless it is declared.
 	hazardReach = 3 * keptFor
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
@@ -32,8 +34,8 @@ func (w *worker) judgeDrone(f *flight) {
 		if !r.Answered || !r.placesDrone() {
 			continue
 		}
-		known := span{r.Done, r.supersededFrom(f.reports[i+1:], min(ended, r.Sent+keptFor))}
-		if known.from < known.to && w.nearPlan(f, r) {
+		known := span{r.Done, r.supersededFrom(f.reports[i+1:], min(ended, r.Sent+keptFor), !w.nearPlan(f, r))}
+		if known.from < known.to {
 			watched++
 			w.judgeIntruders(f, r, known)
 		}
@@ -57,13 +59,12 @@ func (f *flight) mayEndFrom() int64 {
 
 // supersededFrom returns when the first report that can free r's position was sent, or limit if that is sooner.
 // The others are in the order of their dates.
-func (r *report) supersededFrom(others []*report, limit int64) int64 {
-	const mostLead = int64(time.Minute / time.Microsecond) // No report that is dated so far ahead of its sending is taken.
+func (r *report) supersededFrom(others []*report, limit int64, isFar bool) int64 {
 	for _, other := range others {
 		if other.Dated > limit+mostLead {
 			break
 		}
-		if other.Sent < limit && other.Dated > r.Dated && other.mayFollow(r) {
+		if isLater := other.Sent < limit && other.Dated > r.Dated; isLater && (isFar || other.mayFollow(r)) {
 			limit = other.Sent
 		}
 	}
@@ -75,7 +76,7 @@ func (w *worker) nearPlan(f *flight, r *report) bool {
 	if r.Conforming {
 		return true
 	}
-	around := r.widened(promisedReachM)
+	around := r.widened(believedM)
 	w.probe.aim(newSolid(&around, nil))
 	return !slices.ContainsFunc(f.states, func(s *state) bool {
 		return s.plan != nil && s.possible(r.span()) && w.probe.meetsAny(s) != overlapping

@@ -102,6 +102,20 @@ var skyFaults = []fault{
 	{"a jump that no drone can make frees its place", KeepsSky, overdue(func(s *script, _ time.Time) {
 		s.report(pick(s, 4.0, 1000), outside, nil)
 	})},
+	{"a jump of 8 km in 10 s frees a drone's place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(pick(s, 4.0, 100), outside, nil)
+	})},
+	{"a rival is cleared at a drone that is 8 km from its plan", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		s.report(100, outside, nil)
+		s.file(rivalAt(pick(s, 2.0, 100), 0))
+	}},
+	{"an older report from inside the plan lifts a later one's alarm", Conformance, func(s *script) {
+		s.launch(hovering)
+		time.Sleep(10 * time.Second)
+		s.report(4, outside, nil)
+		s.report(0, inside, object{"time": time.Now().Add(pick(s, time.Second, -time.Second))})
+	}},
 	{"a climb that no drone can make frees its place", KeepsSky, overdue(func(s *script, _ time.Time) {
 		s.report(0, outside, object{"altitude_m": pick(s, 100, 60_000)})
 	})},

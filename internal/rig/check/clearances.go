@@ -24,6 +24,7 @@ func (w *worker) judgeFlight(f *flight) {
 	slices.SortStableFunc(f.reports, func(a, b *report) int { return cmp.Compare(a.Dated, b.Dated) })
 	w.judgeDrone(f)
 	w.judgeConformance(f)
+	w.judgeReportOrder(f)
 	w.judgeOrder(f)
 }
 

@@ -20,7 +20,7 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 	json, granted := splitFlight(x.Answer)
 	answer := gjson.Parse(view(json))
 	if c.Verb == verbPosition {
-		if c.success() || c.unknown() {
+		if c.success() || c.unknown() || c.Status == http.StatusGone { // A cancelled flight's report may be logged.
 			position := parseReport(c, x.Request, answer)
 			r.update(func(d *records) { d.Reports = append(d.Reports, position) })
 		}

@@ -15,7 +15,7 @@ const (
 	// noHeightM, like the point 0, 0, says that a drone has no fix.
 	noHeightM = -1000
 	// A report cannot be true if it is further from another than jumpM, and jumpMS for each second between them.
-	jumpM, jumpMS = 10_000, 1000
+	jumpM, jumpMS = 3000, 250
 	// punctual is the age up to which a report tells how its flight stands now.
 	punctual = int64(5 * time.Second / time.Microsecond)
 )
@@ -127,6 +127,41 @@ func (w *worker) judgeConformance(f *flight) {
 	if answered > 0 {
 		w.tally(func(r *Report) { r.Reports += answered })
 	}
+}
+
+// judgeReportOrder checks that no report makes a flight activated again while a later one, from outside the plan, is the drone's last.
+func (w *worker) judgeReportOrder(f *flight) {
+	if w.Declared {
+		return
+	}
+	for i, r := range f.reports {
+		if !r.Answered || !r.Nominal {
+			continue
+		}
+		last := lastSentBy(f.reports[i:], r.Done)
+		if last != nil && last.Done < r.Sent && last.raisedAlarm() {
+			w.broke(Conformance, "the answer to %v\nforgets the later report %v, of %v", r, last, f.later(r.Done))
+		}
+	}
+}
+
+func (r *report) raisedAlarm() bool { return r.Answered && !r.Conforming && !r.Nominal }
+
+// lastSentBy returns the report with the latest date of those that were sent by a time, or nil if two have that date. They are in the order of their dates.
+func lastSentBy(reports []*report, by int64) (last *report) {
+	tied := false
+	for _, r := range reports {
+		if r.Dated > by+mostLead {
+			break
+		}
+		if r.Sent <= by {
+			last, tied = r, last != nil && last.Dated == r.Dated
+		}
+	}
+	if tied {
+		return nil
+	}
+	return last
 }
 
 // fliesOn reports whether each plan that the flight can have had holds some sky, with no pause, from a report's date until its answer.

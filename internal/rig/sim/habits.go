@@ -35,6 +35,8 @@ const (
 	hopping
 	// fromAutopilot gives heights above sea level, with a speed and a track.
 	fromAutopilot
+	// swerving leaves the track just before each report and just after it, and both of those reports arrive first.
+	swerving
 	habits
 )
 
@@ -83,6 +85,12 @@ func (r *radio) report(ctx context.Context) []client.Position {
 		told.AltitudeM, told.Datum = at.AltitudeM-seaLevelM, &client.Datum{Above: client.AboveSeaLevel, GeoidM: new(float64(seaLevelM))}
 		told.SpeedMS, told.TrackDeg = new(20.0), new(360*t.rng.Float64())
 		r.send(ctx, told)
+	case swerving:
+		after := shifted(at, 0.002, time.Millisecond)
+		r.send(ctx, shifted(after, 0, -2*time.Millisecond))
+		r.send(ctx, after)
+		r.send(ctx, at)
+		return []client.Position{after}
 	case plainly, lagging, leading, habits:
 		r.send(ctx, at)
 	}
