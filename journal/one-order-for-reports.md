@@ -22,6 +22,10 @@ Only the chosen ones were built. The others fell to argument.
 
 A landing could silence true reports, if it were false or dated too late. So it counts only against reports from which the drone could have flown to it, and its date is cut to 5 s past the soonest possible time.
 
+## What it costs
+
+With 5.3% of reports outside the plan, `TestSmallExcursionsCloseLittle` counts 0.140 writes a report, where it counted 0.126. It has 15 of 3,983 filings and activations refused for a drone, where it had 14 of 3,978.
+
 ## What is left
 
 A late report from outside the plan still raises an alarm if the later ones from inside were not logged. The next report lifts it. A drone that is switched off within about 3 s of [its landing](bug-drone-switched-off-after-landing.md) keeps its place, since that may stand for a report which is later than the landing.
