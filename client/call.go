@@ -55,6 +55,8 @@ type Request struct {
 	isStream    bool
 	// isCompact is set if Body is in the compact encoding, and takesCompact if the answer may be.
 	isCompact, takesCompact bool
+	// advanced, if set, reports whether the last attempt showed progress. Config.RetryFor then starts again.
+	advanced func() bool
 }
 
 // KeyProofHeader shows that the caller holds its provider's key. While the provider's book has no
@@ -149,7 +151,11 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 			tried = nil
 		}
 		at.Failed()
-		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
+		outOfTime := time.Since(began) >= c.config.RetryFor
+		if request.advanced != nil && request.advanced() {
+			began, outOfTime = time.Now(), false
+		}
+		if c.config.NoRetry || outOfTime {
 			break
 		}
 		if status == http.StatusTooManyRequests && balance.AllShunned(c.nodes) {

@@ -3,11 +3,13 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +55,20 @@ func TestARotationThatAnotherReplacedWhileItWaitedIsNotInForce(t *testing.T) {
 	err = c.Rotate(t.Context(), client.Rotation{Role: "provider"})
 	require.ErrorContains(t, err, "gone")
 	require.NotErrorIs(t, err, client.ErrPassesPending)
+}
+
+func TestARevocationIsRepeatedForAsLongAsFewerPassesAreLeft(t *testing.T) {
+	left := func(passes int) http.HandlerFunc {
+		return answer(504, fmt.Sprintf(`{"error":{"code":"passes_pending","message":"wait","passes_left":%d}}`, passes))
+	}
+	impatient := client.Config{RetryFor: time.Nanosecond}
+	require.NoError(t, script(t, impatient, left(900), left(600), left(300), answer(200, "{}")).RevokeCredential(t.Context(), "id"))
+
+	stuck := httptest.NewServer(left(900))
+	defer stuck.Close()
+	impatient.URLs = []string{stuck.URL}
+	c, err := client.New(impatient)
+	require.NoError(t, err)
+	defer c.Close()
+	require.ErrorIs(t, c.RevokeCredential(t.Context(), "id"), client.ErrPassesPending)
 }

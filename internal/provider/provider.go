@@ -124,6 +124,7 @@ type Provider struct {
 	tracker   *tracker
 	reviewer  reviewer
 	newRaw    newRaw
+	resealing backlogs
 
 	stop   func()
 	duties attempts.Duties

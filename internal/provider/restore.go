@@ -55,12 +55,22 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 	return value, true, err
 }
 
+func (restorer) Unfinished() []string {
+	return []string{resealPrefix + everyOperator, latestOrderPrefix + everyOperator, watchedSealsPrefix}
+}
+
+// ReplacePasses goes on with the order of a restore that was cut short, if the book has one.
+// The book has been closed ever since, so nobody has read a pass that was made under that order.
 func (r restorer) ReplacePasses(ctx context.Context, stillFilling book.Condition) error {
-	err := r.book.Do(ctx, book.Txn{Conditions: []book.Condition{stillFilling}, Puts: orderReseal(everyOperator), Urgent: true})
-	for more := true; more && err == nil; {
-		stepCtx, cancel := context.WithTimeout(attempts.AsDuty(ctx), attempts.DutyTimeout)
-		more, err = r.reseal(stepCtx, everyOperator)
-		cancel()
+	order := orderReseal(everyOperator)
+	nonce, begun, err := r.book.Get(latestOrderPrefix + everyOperator)
+	if err != nil {
+		return err
+	} else if begun {
+		order = []book.Put{{Key: resealPrefix + everyOperator, Value: nonce}}
 	}
-	return err
+	if err := r.book.Do(ctx, book.Txn{Conditions: []book.Condition{stillFilling}, Puts: order, Urgent: true}); err != nil {
+		return err
+	}
+	return r.workOff(attempts.AsDuty(ctx), everyOperator)
 }

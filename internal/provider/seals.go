@@ -10,13 +10,11 @@ package provider
 // after a revocation, and none that was taken away is ever made again.
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,7 +25,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/secret"
-	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -93,24 +90,34 @@ func (s sealer) Finish(ctx context.Context, operators ...string) error {
 	defer cancel()
 	for _, operator := range operators {
 		if s.p.finishOrder(ctx, operator) != nil {
-			return passesPending()
+			pending := passesPending()
+			pending.PassesLeft = s.p.resealing.left()
+			return pending
 		}
 	}
 	return nil
 }
 
-func passesPending() error {
+func passesPending() *Error {
 	return failure(http.StatusGatewayTimeout, client.CodePassesPending,
 		"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
 }
 
-func (p *Provider) finishOrder(ctx context.Context, operator string) error {
+// workOff takes an order's steps until it ends. Each step has its own time, so only ctx limits how many there are.
+func (p *Provider) workOff(ctx context.Context, operator string) error {
 	_, more, err := p.book.Get(resealPrefix + operator) // A sibling that reaches the pool may have done it.
 	for more && err == nil {
 		if err = p.PoolReady(); err == nil {
-			more, err = p.reseal(ctx, operator)
+			stepCtx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
+			more, err = p.reseal(stepCtx, operator)
+			cancel()
 		}
 	}
+	return err
+}
+
+func (p *Provider) finishOrder(ctx context.Context, operator string) error {
+	err := p.workOff(ctx, operator)
 	if err != nil || !strings.HasPrefix(operator, access.LostCredential) {
 		return err
 	}
@@ -134,12 +141,13 @@ func (p *Provider) pendingReseals() (operators []string, err error) {
 // resealer returns the duty. It takes the orders in turn, so that one which does not end holds up no other.
 func (p *Provider) resealer() dutyStep {
 	var last string
+	review := p.sealReviewer()
 	return func(ctx context.Context) (more bool, err error) {
 		operators, err := p.pendingReseals()
 		if err != nil {
 			return false, err
 		} else if len(operators) == 0 {
-			return false, p.reviewSeals(ctx)
+			return review(ctx)
 		}
 		last = operators[max(0, slices.IndexFunc(operators, func(name string) bool { return name > last }))]
 		_, err = p.reseal(ctx, last)
@@ -153,7 +161,10 @@ func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 	if !pending && err == nil {
 		nonce, _, err = p.book.Get(latestOrderPrefix + operator)
 	}
-	return p.secret.Seal(id, tagOf(nonce)), err
+	if err != nil {
+		return 0, unavailable(theBook, err)
+	}
+	return p.secret.Seal(id, tagOf(nonce)), nil
 }
 
 // sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
@@ -179,8 +190,8 @@ func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, er
 		}
 	}
 	flights := map[string][]index.ID{}
-	for _, id := range slices.SortedFunc(maps.Keys(operators), index.ID.Compare) {
-		flights[operators[id]] = append(flights[operators[id]], id)
+	for id, operator := range operators {
+		flights[operator] = append(flights[operator], id)
 	}
 	return flights, nil
 }
@@ -202,82 +213,6 @@ func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) s
 		}
 	}
 	return ""
-}
-
-// reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.
-func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err error) {
-	if err := p.FreshBook(ctx); err != nil {
-		return false, err
-	}
-	key := resealPrefix + operator
-	nonce, pending, err := p.book.Get(key)
-	if !pending {
-		return false, err
-	}
-	anyones := operator == everyOperator || strings.HasPrefix(operator, access.LostCredential)
-	lineage := p.Lineage()
-	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == operator })
-	if err == nil {
-		err = p.watchWithdrawn(ctx, operator, unfiled)
-	}
-	if err != nil {
-		return false, err
-	}
-	flights, err := p.sealedFlights(ctx)
-	if err != nil {
-		return false, err
-	} else if holder := p.holderOfLost(operator, flights); holder != "" {
-		return p.dropOrder(ctx, key, nonce, orderReseal(holder)...)
-	}
-	// A flight whose name is lost may be anyone's. So every order covers it, and two at once
-	// would undo each other's work for ever. All therefore help the first. So they do if the first covers every flight.
-	all, err := p.pendingReseals()
-	if err != nil || len(all) == 0 {
-		return false, err
-	}
-	if shared := len(flights[""]) > 0 || all[0] == everyOperator; shared && all[0] < operator {
-		_, err := p.reseal(ctx, all[0])
-		return true, err
-	}
-	covered := slices.Concat(flights[""], flights[operator])
-	if operator == everyOperator {
-		covered = slices.Concat(slices.Collect(maps.Values(flights))...)
-	}
-	var stale []index.Resealed
-	order := tagOf(nonce)
-	for _, id := range covered {
-		if e := p.index.Get(id); e == nil || !p.owns(e) || e.State.Closed() {
-			if p.ownsSecretOf(id) {
-				stale = append(stale, index.Resealed{ID: id}) // The old secret must not withdraw a cancelled drone's hazards.
-			}
-		} else if p.secret.OrderOf(id, e.Seal) != order {
-			seal := p.secret.Seal(id, order)
-			stale = append(stale, index.Resealed{
-				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
-				EndHash: p.secret.EndSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(makePass(p.secret, id, seal)),
-				PassKey: index.KeyOfPass(makePass(p.secret, id, seal)),
-			})
-		}
-	}
-	if err := p.FreshBook(ctx); err != nil {
-		return false, err
-	}
-	// Seals from a later revocation may have been read above, and must not be replaced by these.
-	if latest, _, err := p.book.Get(key); !bytes.Equal(latest, nonce) {
-		return err == nil, err
-	}
-	for batch := range slices.Chunk(stale, index.MaxReseals) {
-		if err := p.watchSeals(ctx, operator, batch); err != nil {
-			return false, err
-		}
-		if _, err := p.order(ctx, replica.Urgent, func(uint64) index.Command { return &index.Reseal{Flights: batch} }); err != nil {
-			return false, err
-		}
-	}
-	if len(stale) > 0 || lineage.ended() {
-		return true, nil
-	}
-	return p.dropOrder(ctx, key, nonce)
 }
 
 // dropOrder deletes an order, and writes any records that take its place. more says that a later one has its key.

@@ -79,26 +79,30 @@ func (p *Provider) isBack(f withdrawn) bool {
 	})
 }
 
-// reviewSeals drops each withdrawal that is certified, or that must be made again.
-func (p *Provider) reviewSeals(ctx context.Context) error {
-	watched := map[string][]byte{}
-	err := p.book.Scan(book.Prefix(watchedSealsPrefix), func(key string, value []byte) bool {
-		watched[key] = slices.Clone(value)
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	for key, value := range watched {
-		var w withdrawal
-		if json.Unmarshal(value, &w) != nil {
-			return records.ErrDamaged
+// sealReviewer returns the duty that drops each withdrawal that is certified, or that must be made again.
+// On a bare majority there may be a thousand that can be neither. So each step takes the one after the last.
+func (p *Provider) sealReviewer() dutyStep {
+	all := book.Prefix(watchedSealsPrefix)
+	rest := all
+	return func(ctx context.Context) (more bool, err error) {
+		var (
+			next   string
+			w      withdrawal
+			damage error
+		)
+		err = p.book.Scan(rest, func(key string, value []byte) bool {
+			next, damage = key, json.Unmarshal(value, &w)
+			return false
+		})
+		if err != nil || next == "" {
+			rest = all
+			return false, err
 		}
-		if err := p.reviewWithdrawal(ctx, key, w); err != nil {
-			return err
+		if rest = all.After(next); damage != nil {
+			return false, records.ErrDamaged
 		}
+		return true, p.reviewWithdrawal(ctx, next, w)
 	}
-	return nil
 }
 
 func (p *Provider) reviewWithdrawal(ctx context.Context, key string, w withdrawal) error {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
@@ -18,20 +19,28 @@ import (
 // RotateCredential replaces the built-in credential of a role at every node, and in the
 // provider's files. It needs only the provider's key, so after a failure it can be run again.
 func (m *Member) RotateCredential(ctx context.Context, role string) error {
-	c, err := m.Client()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
 	token, rotation, err := m.newRotation(role)
 	if err != nil {
 		return err
 	}
+	// The passes of many flights take minutes. The old credential is refused from the start, so the new one is saved then.
+	save := sync.OnceValue(func() error {
+		return errors.Join(m.saveCredential(role, token), m.updateNodeFiles(role, rotation.Hash))
+	})
+	c, err := client.New(client.Config{URLs: m.URLs(), TLS: m.TLS(), OnAttempt: func(_ context.Context, a client.Attempt) {
+		if answer, ok := errors.AsType[*client.Error](a.Err); ok && answer.Code == client.CodePassesPending {
+			_ = save() // Its error is returned below.
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	unfinished := c.Rotate(ctx, rotation)
 	if unfinished != nil && !errors.Is(unfinished, client.ErrPassesPending) {
 		return fmt.Errorf("ask the nodes of %s: %w", m.ID, unfinished)
 	}
-	if err := errors.Join(m.saveCredential(role, token), m.updateNodeFiles(role, rotation.Hash)); err != nil {
+	if err := save(); err != nil {
 		return err
 	}
 	m.announce(ctx, token)

@@ -58,6 +58,8 @@ type Provider interface {
 
 	// Spared returns the prefixes of the records that outlast a restore.
 	Spared() []string
+	// Unfinished returns the prefixes of the records from which ReplacePasses goes on, after a restore that was cut short.
+	Unfinished() []string
 	// Recognise refuses a backup that is not this provider's. Otherwise it returns the
 	// function that builds the provider's part of the transaction which opens the book.
 	Recognise(Source) (opening func() (book.Txn, error), err error)

@@ -89,8 +89,12 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 		return client.Restored{}, ErrOvertaken
 	}
 	r := &restore{Keeper: k, source: source, own: state{Stage: filling, Attempt: rand.Text()}}
+	spared := append(k.provider.Spared(), records.StepPrefix)
+	if was.Stage == filling {
+		spared = append(spared, k.provider.Unfinished()...)
+	}
 	err = k.book.Do(ctx, book.Txn{
-		Conditions: []book.Condition{was.unchanged()}, DeleteRanges: outside(append(k.provider.Spared(), records.StepPrefix)),
+		Conditions: []book.Condition{was.unchanged()}, DeleteRanges: outside(spared),
 		Puts: []book.Put{r.own.put(), k.provider.Event(client.EventRestore, "uploaded from "+from)},
 	})
 	if errors.Is(err, book.ErrCondition) && k.state.Load().Stage == used {

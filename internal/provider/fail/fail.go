@@ -28,6 +28,8 @@ type Error struct {
 	Message string
 	// Obstacles is set whenever Status is 409.
 	Obstacles *Obstacles
+	// PassesLeft is as in client.Problem.
+	PassesLeft int
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -48,7 +48,7 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 func explainRestore(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrCutShort):
-		return Fail(http.StatusGatewayTimeout, "outcome_unknown", "%v; repeat it, and it begins again", err)
+		return Fail(http.StatusGatewayTimeout, "outcome_unknown", "%v; repeat it", err)
 	case errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrOvertaken):
 		refusal := Fail(http.StatusConflict, "wrong_state", "%v", err)
 		refusal.Obstacles = &provider.Obstacles{}

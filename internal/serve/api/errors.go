@@ -103,6 +103,9 @@ func (c *Call) fail(err error) {
 	if problem.Field != "" {
 		c.out = AppendString(append(c.out, `,"field":`...), problem.Field)
 	}
+	if problem.PassesLeft > 0 {
+		c.out = fmt.Appendf(c.out, `,"passes_left":%d`, problem.PassesLeft)
+	}
 	c.out = append(c.out, '}')
 	if problem.Status == http.StatusConflict {
 		c.out = append(c.out, ',')

@@ -1660,6 +1660,7 @@ components:
         code: {type: string}
         message: {type: string}
         field: {type: string, example: "volumes[3].polygon"}
+        passes_left: {type: integer, description: "With `passes_pending`: it falls while this node replaces passes."}
     Obstacles:
       type: object
       additionalProperties: false

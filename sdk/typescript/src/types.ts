@@ -407,6 +407,8 @@ export interface components {
             message: string;
             /** @example volumes[3].polygon */
             field?: string;
+            /** @description With `passes_pending`: it falls while this node replaces passes. */
+            passes_left?: number;
         };
         /** Reservations */
         Reservations: components["schemas"]["Reservation"][];

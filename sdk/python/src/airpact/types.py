@@ -159,6 +159,8 @@ class Problem(BaseModel):
     code: str
     message: str
     field: str | None = None
+    passes_left: int | None = None
+    """With `passes_pending`: it falls while this node replaces passes."""
 
 
 class Meeting(BaseModel):

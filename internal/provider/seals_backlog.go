@@ -1,0 +1,185 @@
+package provider
+
+// This file carries out an order for new seals, one step at a time.
+//
+// The flights of a large provider take minutes, and no request or turn of a duty lasts that long. So a node
+// lists the flights once, and each step takes a batch from that backlog, whoever runs it. The backlog is only
+// a guide: an order ends when a fresh look finds no flight that lacks its seal, so a restart loses no work.
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/secret"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// backlog is the flights that the order with a nonce had yet to reach, when this node last looked.
+type backlog struct {
+	nonce   []byte
+	flights []index.ID
+}
+
+// backlogs has them by operator. It is safe for concurrent use.
+type backlogs struct {
+	mu sync.Mutex
+	of map[string]backlog
+}
+
+func (b *backlogs) set(operator string, next backlog) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.of == nil {
+		b.of = map[string]backlog{}
+	}
+	b.of[operator] = next
+}
+
+// take returns the next batch for an order. It drops a backlog that is used up, or that was made for another order.
+func (b *backlogs) take(operator string, nonce []byte) []index.ID {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := b.of[operator]
+	if len(held.flights) == 0 || !bytes.Equal(held.nonce, nonce) {
+		delete(b.of, operator)
+		return nil
+	}
+	n := min(len(held.flights), index.MaxReseals)
+	b.of[operator] = backlog{nonce, held.flights[n:]}
+	return held.flights[:n]
+}
+
+// putBack returns a batch that has failed, so that left falls only with progress.
+func (b *backlogs) putBack(operator string, batch backlog) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if held := b.of[operator]; bytes.Equal(held.nonce, batch.nonce) {
+		b.of[operator] = backlog{held.nonce, append(held.flights, batch.flights...)}
+	}
+}
+
+func (b *backlogs) left() (flights int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, held := range b.of {
+		flights += len(held.flights)
+	}
+	return flights
+}
+
+// reseal takes one step of an operator's order.
+func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err error) {
+	if err := p.FreshBook(ctx); err != nil {
+		return false, err
+	}
+	nonce, pending, err := p.book.Get(resealPrefix + operator)
+	batch := p.resealing.take(operator, nonce)
+	if !pending {
+		return false, err
+	}
+	order := sealOrder{p, operator, nonce, tagOf(nonce)}
+	if len(batch) == 0 {
+		return order.look(ctx)
+	}
+	if err = order.replace(ctx, batch); err != nil {
+		p.resealing.putBack(operator, backlog{nonce, batch})
+	}
+	return true, err
+}
+
+// sealOrder is an order as one step has read it from the book.
+type sealOrder struct {
+	p        *Provider
+	operator string
+	nonce    []byte
+	tag      secret.Order
+}
+
+// look makes the order's backlog, or drops the order if nothing is left to do.
+func (o sealOrder) look(ctx context.Context) (more bool, err error) {
+	p, key := o.p, resealPrefix+o.operator
+	anyones := o.operator == everyOperator || strings.HasPrefix(o.operator, access.LostCredential)
+	lineage := p.Lineage()
+	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == o.operator })
+	if err == nil {
+		err = p.watchWithdrawn(ctx, o.operator, unfiled)
+	}
+	if err != nil {
+		return false, err
+	}
+	flights, err := p.sealedFlights(ctx)
+	if err != nil {
+		return false, err
+	} else if holder := p.holderOfLost(o.operator, flights); holder != "" {
+		return p.dropOrder(ctx, key, o.nonce, orderReseal(holder)...)
+	}
+	// A flight whose name is lost may be anyone's. So every order covers it, and two at once
+	// would undo each other's work for ever. All therefore help the first. So they do if the first covers every flight.
+	all, err := p.pendingReseals()
+	if err != nil || len(all) == 0 {
+		return false, err
+	}
+	if shared := len(flights[""]) > 0 || all[0] == everyOperator; shared && all[0] < o.operator {
+		return true, p.workOff(ctx, all[0])
+	}
+	covered := slices.Concat(flights[""], flights[o.operator])
+	if o.operator == everyOperator {
+		covered = slices.Concat(slices.Collect(maps.Values(flights))...)
+	}
+	stale := slices.DeleteFunc(covered, func(id index.ID) bool { _, is := o.isStale(id); return !is })
+	if len(stale) == 0 && !lineage.ended() {
+		return p.dropOrder(ctx, key, o.nonce)
+	}
+	slices.SortFunc(stale, index.ID.Compare)
+	p.resealing.set(o.operator, backlog{o.nonce, stale})
+	return true, nil
+}
+
+// isStale reports whether the order has yet to reach a flight. live is nil if the flight has closed.
+func (o sealOrder) isStale(id index.ID) (live *index.Entry, stale bool) {
+	e := o.p.index.Get(id)
+	if e == nil || !o.p.owns(e) || e.State.Closed() {
+		return nil, o.p.ownsSecretOf(id) // The old secret must not withdraw a cancelled drone's hazards.
+	}
+	return e, o.p.secret.OrderOf(id, e.Seal) != o.tag
+}
+
+// replace gives new seals to those of some flights that still need them.
+func (o sealOrder) replace(ctx context.Context, flights []index.ID) error {
+	p := o.p
+	var batch []index.Resealed
+	for _, id := range flights {
+		switch e, stale := o.isStale(id); {
+		case stale && e == nil:
+			batch = append(batch, index.Resealed{ID: id})
+		case stale:
+			seal := p.secret.Seal(id, o.tag)
+			pass := makePass(p.secret, id, seal)
+			batch = append(batch, index.Resealed{
+				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
+				EndHash: p.secret.EndSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(pass), PassKey: index.KeyOfPass(pass),
+			})
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	if err := p.FreshBook(ctx); err != nil {
+		return err
+	}
+	// Seals from a later revocation may have been read above, and must not be replaced by these.
+	if latest, _, err := p.book.Get(resealPrefix + o.operator); !bytes.Equal(latest, o.nonce) {
+		return err
+	}
+	if err := p.watchSeals(ctx, o.operator, batch); err != nil {
+		return err
+	}
+	_, err := p.order(ctx, replica.Urgent, func(uint64) index.Command { return &index.Reseal{Flights: batch} })
+	return err
+}
