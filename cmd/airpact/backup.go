@@ -15,6 +15,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/admin/successor"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/provider/book"
 )
@@ -29,15 +30,15 @@ FILE may be a pipe, or - for standard output. What went there is whole only if t
 		Example: "  airpact backup --dir corvid - | age -r RECIPIENT > book.backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
-	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
-		c, err := m.Client()
-		if err != nil {
-			return err
+	return unlockedMemberCommand(cmd, func(m *pool.Member, paths []string) error {
+		save := func(w io.Writer) error { return download(cmd.Context(), m, w) }
+		if successor.HasLeft(m) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "The pool has been left for a successor, so the book is read from the stopped nodes' folders.")
+			save = func(w io.Writer) error { return successor.SaveBook(m, w) }
 		}
-		defer c.Close()
 		var records int
 		streamed, err := writeTo(paths[0], cmd.OutOrStdout(), func(w io.Writer) (err error) {
-			records, err = download(cmd.Context(), c, w)
+			records, err = copyVerified(w, save)
 			return err
 		})
 		if err != nil {
@@ -70,12 +71,21 @@ func writeTo(path string, stdout io.Writer, fill func(io.Writer) error) (streame
 	return false, durable.Replace(path, func(file *os.File) error { return fill(file) })
 }
 
-// download copies a backup to w, and verifies it on the way.
-func download(ctx context.Context, c *client.Client, w io.Writer) (records int, err error) {
+func download(ctx context.Context, m *pool.Member, w io.Writer) error {
+	c, err := m.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return c.Backup(ctx, w)
+}
+
+// copyVerified has save write a backup to w, and verifies it on the way.
+func copyVerified(w io.Writer, save func(io.Writer) error) (records int, err error) {
 	arrived, sent := io.Pipe()
 	fetched := make(chan error, 1)
 	go func() {
-		err := c.Backup(ctx, io.MultiWriter(w, sent))
+		err := save(io.MultiWriter(w, sent))
 		_ = sent.CloseWithError(err) // It never fails.
 		fetched <- err
 	}()
@@ -98,7 +108,7 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 		Args: cobra.MaximumNArgs(1),
 	}
 	none := cmd.Flags().Bool("no-backup", false, "open the book empty, since there is no backup")
-	return memberCommand(cmd, func(m *pool.Member, paths []string) (err error) {
+	return unlockedMemberCommand(cmd, func(m *pool.Member, paths []string) (err error) {
 		var backup io.ReaderAt
 		switch {
 		case *none == (len(paths) > 0):

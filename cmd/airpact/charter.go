@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -31,16 +32,36 @@ and any provider applies it. A provider changes its own keys and nodes alone.`
 	return cmd
 }
 
-// memberCommand completes a command that acts for the provider whose folder --dir names.
+// memberCommand completes a command that acts for the provider whose folder --dir names. One runs at a time.
 func memberCommand(cmd *cobra.Command, run func(m *pool.Member, args []string) error) *cobra.Command {
+	return onMember(cmd, run, func(dir string) (*pool.Member, func(), error) {
+		return pool.ChangeMember(cmd.Context(), dir, func() {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for another command that is changing %s.\n", dir)
+		})
+	})
+}
+
+// unlockedMemberCommand is memberCommand for a command that changes no key or node, and so runs beside others.
+func unlockedMemberCommand(cmd *cobra.Command, run func(m *pool.Member, args []string) error) *cobra.Command {
+	return onMember(cmd, run, func(dir string) (*pool.Member, func(), error) {
+		m, err := pool.OpenMember(dir)
+		return m, func() {}, err
+	})
+}
+
+func onMember(cmd *cobra.Command, run func(*pool.Member, []string) error, open func(dir string) (_ *pool.Member, done func(), _ error)) *cobra.Command {
 	var dir, caFile string
-	memberDirFlag(cmd, &dir)
+	cmd.Flags().StringVar(&dir, "dir", os.Getenv("AIRPACT_DIR"), "the provider's folder ($AIRPACT_DIR)")
+	if dir == "" {
+		requireFlags(cmd, "dir")
+	}
 	caFlag(cmd, &caFile)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		m, err := pool.OpenMember(dir)
+		m, done, err := open(dir)
 		if err != nil {
 			return err
 		}
+		defer done()
 		if err := trust(&m.PoolProvider, caFile); err != nil {
 			return err
 		}
@@ -52,7 +73,7 @@ func memberCommand(cmd *cobra.Command, run func(m *pool.Member, args []string) e
 func charterShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show [AMENDMENT]", Short: "Show the charter, or what an amendment would change", Args: cobra.MaximumNArgs(1)}
 	asJSON := cmd.Flags().Bool("json", false, "print the whole charter, or the one proposed, as JSON")
-	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+	return unlockedMemberCommand(cmd, func(m *pool.Member, paths []string) error {
 		present, err := m.Charter(cmd.Context())
 		if err != nil {
 			return err
@@ -217,7 +238,7 @@ func charterApplyCommand() *cobra.Command {
 
 func charterExportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export FOLDER", Short: "Write the two charter files that an admitted provider needs to join", Args: cobra.ExactArgs(1)}
-	return memberCommand(cmd, func(m *pool.Member, args []string) error {
+	return unlockedMemberCommand(cmd, func(m *pool.Member, args []string) error {
 		charters, err := m.Charters(cmd.Context())
 		if err != nil {
 			return err

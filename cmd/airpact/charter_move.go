@@ -57,7 +57,7 @@ func signMove(cmd *cobra.Command, m *pool.Member, places []pool.Place, against, 
 
 func relayCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "relay FILE", Short: "Hand the pool a rival's signed move of its own nodes", Args: cobra.ExactArgs(1)}
-	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+	return unlockedMemberCommand(cmd, func(m *pool.Member, paths []string) error {
 		var u charter.Update
 		if err := node.ReadJSON(paths[0], &u); err != nil {
 			return err

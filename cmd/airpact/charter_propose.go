@@ -48,7 +48,7 @@ func charterProposeCommand() *cobra.Command {
 	for i, edit := range charterEdits {
 		cmd.Flags().StringArrayVar(&values[i], edit.flag, nil, edit.usage)
 	}
-	return memberCommand(cmd, func(m *pool.Member, _ []string) error {
+	return unlockedMemberCommand(cmd, func(m *pool.Member, _ []string) error {
 		present, err := m.Charter(cmd.Context())
 		if err != nil {
 			return err

@@ -37,6 +37,7 @@ const (
 	BookDir          = DataDir + "/book"
 	HistoryDir       = DataDir + "/history"
 	bookCacheDir     = DataDir + "/book-cache"
+	earlierBookFile  = "replaces-a-book"
 	lockFile         = "node.pid"
 )
 
@@ -76,8 +77,8 @@ type Config struct {
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`
 	// Secret keys the provider's reservation ids and fingerprints. It is the
-	// same at all of a provider's nodes, for life. So are Credentials, until they are
-	// rotated, when the node puts the new one's hash here. The book checks both.
+	// same at all of a provider's nodes, for life. So are Credentials, which are kept
+	// as hashes. After a rotation, the node puts the new one's here. The book checks both.
 	Secret      []byte                 `json:"secret"`
 	Credentials client.PoolCredentials `json:"credentials"`
 }

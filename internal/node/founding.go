@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -37,6 +38,16 @@ func WriteGenesis(dir string, charters Charters) error {
 	}
 	group, first := bookOrigin(charters.First, config, charters.Present.BookOf(config.Provider))
 	return replica.Found(filepath.Join(dir, BookDir), group, first)
+}
+
+// NoteEarlierBook tells a node that has never run that its provider has had a book before.
+// Its first book then waits for a restore. If it were open, a daily backup of it would replace the good file.
+func NoteEarlierBook(dir string) error { return durable.WriteFile(within(dir, earlierBookFile), nil) }
+
+// replacesABook reports whether the provider has had a book before the one that is open.
+func (n *node) replacesABook() bool {
+	_, err := os.Stat(n.path(earlierBookFile))
+	return n.bookGeneration > 0 || !errors.Is(err, os.ErrNotExist)
 }
 
 // bookOrigin returns the group and the first roster of a book, which is nil for its provider's first.

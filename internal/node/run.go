@@ -147,6 +147,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		fs = faultyDisk(ctx, options.DiskFaultFile)
 	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
+	if err := hideCredentials(options.Dir, config); err != nil {
+		log.Warn("cannot replace the credentials in "+ConfigFile+" by their hashes", "error", err)
+	}
 	tracer, stopTraces, err := vitals.StartTraces(ctx, config.Name, log)
 	if err != nil {
 		return fmt.Errorf("the OTEL_ settings: %w", err)

@@ -4,6 +4,7 @@ package node
 
 import (
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -37,4 +38,14 @@ func (n *node) saveCredential(role, hash string) {
 		return
 	}
 	*n.config.Credentials.ByRole()[role] = hash // The next life starts from it.
+}
+
+// hideCredentials replaces the credentials that a node.json has in clear by their hashes.
+func hideCredentials(dir string, config *Config) error {
+	hashed := access.Hashed(config.Credentials)
+	if hashed == config.Credentials {
+		return nil
+	}
+	config.Credentials = hashed
+	return config.Write(dir)
 }

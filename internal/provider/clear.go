@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -254,6 +255,9 @@ func (a *filing) retakeDetails(ctx context.Context) error {
 func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
 	watermark, err := p.notArchived(ctx, commit.ID, behind)
+	if err == nil {
+		err = logs.AboutToWrite(ctx)
+	}
 	if err != nil {
 		return err
 	}

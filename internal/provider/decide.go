@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -24,6 +25,9 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 // decideRare is decide for commands that may have large outlines or long keys, of which a
 // provider may send only so many. rare, which may be nil, returns the next command's index.RareWork.
 func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare func() int64, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
+	if err := logs.AboutToWrite(ctx); err != nil {
+		return nil, err
+	}
 	var command index.Command
 	v, proposed, err := attempts.Write[index.Verdict]{
 		Class: class, Rare: rare, Recall: func() *index.Verdict { return p.recall(ctx) },

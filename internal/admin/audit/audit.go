@@ -124,7 +124,7 @@ func Open(dir string, trusted *charter.Charter) (*Copy, error) {
 			return nil, err
 		}
 		report.Evidence, err = keptEvidence(logDir+".evidence", believed)
-		return &Copy{Report: *report, Machine: r.machine, Ledger: r.ledger, points: r.points, committed: r.committed, nodes: r.nodes(), statements: r.statements}, err
+		return &Copy{Report: *report, Machine: r.machine, Ledger: r.ledger, dir: dir, points: r.points, committed: r.committed, nodes: r.nodes(), statements: r.statements}, err
 	}
 }
 

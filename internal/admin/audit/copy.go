@@ -11,6 +11,7 @@ type Copy struct {
 	Report
 	Machine *registry.Machine
 	Ledger  *ledger.Ledger
+	dir     string
 	// points are those of the snapshot, or of the empty log, and of each entry after it.
 	points []ledger.Point
 	// committed is the last entry that the node had saved as committed.

@@ -65,3 +65,24 @@ func (m *Member) checkNodes(ctx context.Context, c *client.Client, check func(*c
 	}
 	return nil
 }
+
+// isLostWithBook reports whether one of the provider's nodes gives no answer, while none that answers holds the book.
+//
+// Such a node cannot be retired, since no sibling can tell whether the book could spare it. Nor can the book be founded
+// again without it. So it is given a new folder under its old name. That gives up no copy: its old data/ would still fit.
+func (m *Member) isLostWithBook(ctx context.Context, name string) (lost bool) {
+	c, err := client.New(client.Config{URLs: m.URLs(), TLS: m.TLS(), NoRetry: true})
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	for i, n := range m.Nodes {
+		switch status, err := c.At(i).Status(ctx); {
+		case err != nil:
+			lost = lost || n.Name == name
+		case n.Name == name, status.Book.Commit > 0:
+			return false
+		}
+	}
+	return lost
+}

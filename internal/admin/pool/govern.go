@@ -215,23 +215,45 @@ func tidy(paths ...string) func(outcome error) error {
 	}
 }
 
+// toNewKey rotates the key at path until the charter lists one that no earlier copy of the folder has.
+//
+// An export, or a try that was cut short, may have left a next key long ago. That try may yet take effect, so the
+// key cannot be thrown away. But it may have leaked with the folder. So it is listed first, and then replaced in turn.
+func toNewKey(path string, rotate func() (listed ed25519.PublicKey, _ error)) error {
+	leftOver, missing := node.ReadKey(path + node.NextSuffix)
+	listed, err := rotate()
+	if err == nil && missing == nil && listed.Equal(leftOver.Public()) {
+		_, err = rotate()
+	}
+	return err
+}
+
 // RotateKey replaces the provider's key.
 func (m *Member) RotateKey(ctx context.Context) error {
+	return toNewKey(filepath.Join(m.Dir, ProviderKeyFile), func() (ed25519.PublicKey, error) { return m.listNextKey(ctx) })
+}
+
+func (m *Member) listNextKey(ctx context.Context) (next ed25519.PublicKey, _ error) {
 	settle := tidy(filepath.Join(m.Dir, ProviderKeyFile+node.NextSuffix))
 	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) (err error) {
-		u.Key, err = node.NextKey(filepath.Join(m.Dir, ProviderKeyFile))
+		next, err = node.NextKey(filepath.Join(m.Dir, ProviderKeyFile))
+		u.Key = next
 		return err
 	})
 	if err != nil {
-		return settle(err)
+		return nil, settle(err)
 	}
 	_, err = m.Key(charters.Present)
-	return err
+	return next, err
 }
 
 // RotateNodeKey replaces a node's key. It leaves the new key and the new charter
 // in the node's folder here, where a node running from that folder finds them.
 func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
+	return toNewKey(filepath.Join(m.NodeDir(name), node.KeyFile), func() (ed25519.PublicKey, error) { return m.listNextNodeKey(ctx, name) })
+}
+
+func (m *Member) listNextNodeKey(ctx context.Context, name string) (next ed25519.PublicKey, _ error) {
 	dir := m.NodeDir(name)
 	settle := tidy(dir, filepath.Join(dir, node.KeyFile+node.NextSuffix))
 	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
@@ -244,13 +266,14 @@ func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
 		}
 		path := filepath.Join(dir, node.KeyFile)
 		_, _ = node.ListedKey(path, u.Nodes[i].Key) // a successor left by the last rotation is not new
-		u.Nodes[i].Key, err = node.NextKey(path)
+		next, err = node.NextKey(path)
+		u.Nodes[i].Key = next
 		return err
 	})
 	if err != nil {
-		return settle(err)
+		return nil, settle(err)
 	}
-	return charters.Write(dir)
+	return next, charters.Write(dir)
 }
 
 // EnrolNode makes a new node's folder and adds the node to the charter. If the
@@ -266,7 +289,10 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 			if resumed && listed.Key.Equal(entry.Key) {
 				return nil
 			}
-			return fmt.Errorf("the pool already has a node named %s", place.Name)
+			if !m.isLostWithBook(ctx, place.Name) {
+				return fmt.Errorf("the pool already has a node named %s", place.Name)
+			}
+			u.Nodes = slices.DeleteFunc(u.Nodes, func(n charter.Node) bool { return n.Name == place.Name })
 		}
 		if !resumed {
 			if entry, err = m.makeNodeFolder(place, entryFile); err != nil {

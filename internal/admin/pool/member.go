@@ -13,6 +13,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -68,6 +69,9 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 	}
 	for _, place := range places {
 		listed, err := m.addNodeKeeping(place, former.retentionDays)
+		if err == nil && former.secret != nil {
+			err = node.NoteEarlierBook(m.NodeDir(place.Name))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +83,7 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 	if err := node.WriteJSON(filepath.Join(m.Dir, CardFile), card); err != nil {
 		return nil, err
 	}
-	return m, m.Save()
+	return m, errors.Join(durable.WriteFile(filepath.Join(m.Dir, memberLockFile), nil), m.Save())
 }
 
 // RenewCard makes the card the provider's entry in c, so that admitting it again brings back no key or node that it has replaced.
@@ -159,7 +163,7 @@ func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed chart
 		return listed, err
 	}
 	config := &node.Config{
-		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
+		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: access.Hashed(m.Credentials),
 		RetentionDays: retentionDays,
 	}
 	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))

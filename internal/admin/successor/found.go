@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -34,7 +36,8 @@ type Plan struct {
 	member  *pool.Member
 	oldKey  ed25519.PrivateKey
 	head    *wire.Snapshot
-	pending []string // the folders of the nodes that are still in the old pool
+	pending []string               // the folders of the nodes that are still in the old pool
+	logs    map[string]*audit.Copy // their logs, if sound
 }
 
 // Draw verifies the provider's own export and those of the other survivors, and changes nothing.
@@ -47,7 +50,7 @@ func Draw(m *pool.Member, others []string) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("run 'airpact successor export' first: %w", err)
 	}
-	p := &Plan{member: m}
+	p := &Plan{member: m, logs: map[string]*audit.Copy{}}
 	if p.oldKey, err = m.Key(charters.Present); err != nil {
 		return nil, fmt.Errorf("the successor has been founded, or the key replaced, since this export: %w", err)
 	}
@@ -109,6 +112,7 @@ func (p *Plan) findPending() error {
 		if !p.Covers(n.Copy) {
 			return fmt.Errorf("%s has committed entries that the exports lack: export again, and send that to the others", n.dir)
 		}
+		p.logs[n.dir] = n.Copy
 	}
 	return nil
 }
@@ -134,6 +138,9 @@ func (p *Plan) Found() error {
 
 // seed sets a node's log aside, and gives it the successor's.
 func (p *Plan) seed(dir string) error {
+	if err := p.keepHistory(dir); err != nil {
+		return fmt.Errorf("keep its history: %w", err)
+	}
 	log := filepath.Join(dir, node.IndexDir)
 	if err := node.SetAside(log); err != nil {
 		return err
@@ -147,4 +154,31 @@ func (p *Plan) seed(dir string) error {
 		return err
 	}
 	return node.WriteSuccession(dir, p.New, p.oldKey)
+}
+
+// keepHistory lists a node's unsigned pages for the successor's snapshot, and adds those that the node had yet to cut.
+// A node with no sound log keeps any list that an interrupted Found has made, and fetches the rest from its peers.
+func (p *Plan) keepHistory(dir string) error {
+	own := p.logs[dir]
+	if own == nil || own.Last == 0 {
+		return nil
+	}
+	charters, err := node.ReadCharters(dir)
+	if err != nil {
+		return err
+	}
+	machine, err := node.NewIndexMachine(charters.First, "")
+	if err != nil {
+		return err
+	}
+	failed := history.Inherit(filepath.Join(dir, node.HistoryDir), machine.Index())
+	if err := p.Retrace(own, machine); err != nil {
+		return err
+	}
+	if err := machine.Index().Succeed(p.New); err != nil {
+		return err
+	}
+	write, release := machine.Snapshot()
+	defer release()
+	return errors.Join(write(io.Discard), failed())
 }

@@ -100,6 +100,11 @@ func (g *Gate) opening(backedUp settings) (book.Txn, error) {
 	retired := slices.Concat(next.Retired, backedUp.Retired)
 	retired = slices.AppendSeq(slices.AppendSeq(retired, maps.Values(next.Credentials)), maps.Values(backedUp.Credentials))
 	next.Retired, next.Credentials = slices.Compact(slices.Sorted(slices.Values(retired))), map[string]string{}
+	for role, hash := range now.Credentials {
+		if hash == "" { // It is switched off, and stays so.
+			next.Credentials[role] = ""
+		}
+	}
 	txn.Conditions = append(txn.Conditions, book.Equals(settingsKey, now.stored))
 	txn.Puts = append(txn.Puts, book.Put{Key: settingsKey, Value: next.encode()})
 	return txn, err
@@ -109,7 +114,7 @@ func (g *Gate) opening(backedUp settings) (book.Txn, error) {
 func (r Restorer) Describe(done *client.Restored) {
 	held := r.gate.callers.Load().Credentials
 	for _, role := range slices.Sorted(maps.Keys(builtInCallers)) {
-		if held[role] == "" {
+		if _, kept := held[role]; !kept {
 			done.Retired = append(done.Retired, role)
 		}
 	}

@@ -27,13 +27,21 @@ import (
 
 const hashPrefix = "sha256:"
 
-// hashToken returns the form in which the book, and node.json after a rotation,
+// hashToken returns the form in which the book and node.json
 // hold a built-in credential. It leaves that form as it is, and "" too.
 func hashToken(token string) string {
 	if token == "" || strings.HasPrefix(token, hashPrefix) {
 		return token
 	}
 	return hashText(sha256.Sum256([]byte(token)))
+}
+
+// Hashed returns built-in credentials as a node keeps them. It needs only to know them again.
+func Hashed(credentials client.PoolCredentials) client.PoolCredentials {
+	for _, token := range credentials.ByRole() {
+		*token = hashToken(*token)
+	}
+	return credentials
 }
 
 func hashText(hash [sha256.Size]byte) string { return hashPrefix + hex.EncodeToString(hash[:]) }

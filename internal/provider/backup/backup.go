@@ -119,28 +119,39 @@ func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 	}
 	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
 	entries := map[index.ID]*index.Entry{}
-	k.readFlights(entries)
-	return k.book.Backup(ctx, k.owner(), func() (extra []book.Put) {
+	addFlights(entries, k.index, k.id)
+	return k.book.Backup(ctx, k.owner(), func() []book.Put {
 		if stale == nil {
 			_ = freshen() // If the pool has just stopped, this node's copy must do.
 		}
-		k.readFlights(entries)
-		for id, e := range entries {
-			extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
-		}
-		return extra
+		addFlights(entries, k.index, k.id)
+		return entryRecords(entries)
 	}, w)
 }
 
-// readFlights reads live flights first, so one that closes meanwhile is among the tombstones, or else in the archive.
-func (k *Keeper) readFlights(into map[index.ID]*index.Entry) {
-	live, _ := k.index.All()
+// SaveStopped is Save for a book and an index that have been read from the folder of a provider's stopped node.
+func SaveStopped(provider string, b *book.Machine, x *index.Index, w io.Writer) error {
+	entries := map[index.ID]*index.Entry{}
+	addFlights(entries, x, provider)
+	return b.Backup(Owner(x.Charter().Pool, provider), func() []book.Put { return entryRecords(entries) }, w)
+}
+
+func entryRecords(entries map[index.ID]*index.Entry) (extra []book.Put) {
+	for id, e := range entries {
+		extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
+	}
+	return extra
+}
+
+// addFlights reads live flights first, so one that closes meanwhile is among the tombstones, or else in the archive.
+func addFlights(into map[index.ID]*index.Entry, x *index.Index, provider string) {
+	live, _ := x.All()
 	for e := range live {
-		if k.provider.Owns(e) {
+		if records.IsFlightOf(provider, e) {
 			into[e.ID] = e
 		}
 	}
-	for _, e := range k.index.Tombstones(k.id, 0, math.MaxInt) {
+	for _, e := range x.Tombstones(provider, 0, math.MaxInt) {
 		into[e.ID] = e
 	}
 }

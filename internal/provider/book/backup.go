@@ -26,7 +26,12 @@ func (b *Book) Backup(ctx context.Context, owner string, more func() []Put, w io
 	if err := b.Barrier(ctx); err != nil {
 		return err
 	}
-	v, err := b.machine.view(Range{})
+	return b.machine.Backup(owner, more, w)
+}
+
+// Backup is Book.Backup for a machine that no log feeds any more.
+func (m *Machine) Backup(owner string, more func() []Put, w io.Writer) error {
+	v, err := m.view(Range{})
 	if err != nil {
 		return err
 	}

@@ -61,10 +61,15 @@ func (c *cutter) Reset(index.Position) {
 	c.present = nil
 	var in carried
 	if err := c.box().Take(&in); err != nil {
-		c.warn(err)
+		if !c.oneLineage { // A damaged file must not keep a successor from being founded.
+			c.warn(err)
+		}
 		in = carried{}
 	}
-	c.drafts.edit(func([]*draft) (list []*draft) {
+	c.drafts.edit(func(before []*draft) (list []*draft) {
+		if c.oneLineage {
+			list = before
+		}
 		for i := range in.Drafts {
 			list = append(list, &in.Drafts[i])
 		}

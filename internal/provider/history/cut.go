@@ -47,6 +47,8 @@ type cutter struct {
 	present *minute
 	// turned is told of every new minute, seen whole or not, and of every page that is signed.
 	turned chan struct{}
+	// oneLineage says that each snapshot which the index takes in follows from what it held, so no draft is undone.
+	oneLineage bool
 }
 
 func startOf(e *index.Entry) int64 {

@@ -60,6 +60,8 @@ type History struct {
 	config Config
 	cutter cutter
 	drafts drafts
+	// onFailure is told of whatever cannot be read or saved.
+	onFailure func(error)
 	// setBacks is the index's.
 	setBacks atomic.Pointer[[]int64]
 	shares   sync.Map // of *rate.Limiter, by provider
@@ -78,11 +80,19 @@ type History struct {
 
 // New starts to follow the index. Call it before the log is replayed, and then call Run.
 func New(config Config) *History {
+	h := newHistory(config)
+	h.onFailure = func(err error) {
+		config.Logger.Warn("cannot keep the history of the sky; missing minutes are fetched from peers", "error", err)
+	}
+	config.Index.Observe(&h.cutter)
+	config.Network.Listen(nil, nil, h.serve)
+	return h
+}
+
+func newHistory(config Config) *History {
 	config.MaxBytes = cmp.Or(config.MaxBytes, maxBytes)
 	h := &History{config: config, shelf: shelf{dir: config.Dir}, unsigned: shelf{dir: filepath.Join(config.Dir, "drafts")}}
 	h.cutter = cutter{History: h, turned: make(chan struct{}, 1)}
-	config.Index.Observe(&h.cutter)
-	config.Network.Listen(nil, nil, h.serve)
 	return h
 }
 
@@ -159,7 +169,7 @@ func (h *History) newestIsSettled() bool {
 
 func (h *History) warn(err error) {
 	if err != nil {
-		h.config.Logger.Warn("cannot keep the history of the sky; missing minutes are fetched from peers", "error", err)
+		h.onFailure(err)
 	}
 }
 

@@ -143,6 +143,9 @@ func (p *Pair) RetryBook(ctx context.Context, build func() (book.Txn, error)) er
 
 // WriteBook returns book.ErrCondition, or else a *fail.Error, if it fails.
 func (p *Pair) WriteBook(ctx context.Context, txn book.Txn) error {
+	if err := AboutToWrite(ctx); err != nil {
+		return err
+	}
 	pending, err := p.book.Submit(txn)
 	if err != nil {
 		return fail.Unavailable(fail.TheBook, err)

@@ -104,6 +104,9 @@ func TestAProviderThatLostItsKeyGetsEveryFlightBack(t *testing.T) {
 	background(t, "node", "--dir", filepath.Join(again, "skyledger-a"))
 	acme := operator(t, memberOf(t, again)).WithToken(issued.Token)
 	awaitStatus(t, acme, "the provider is back", votes)
+	awaitStatus(t, acme, "its book is closed, so that no backup of it replaces the good one", func(s *client.Status) bool {
+		return s.Book.Waiting == client.WaitsForRestore
+	})
 	airpact(t, "restore", "--dir", again, backup)
 	airpact(t, "credentials", "confirm", "--dir", again, issued.ID)
 

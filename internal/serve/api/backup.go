@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -64,10 +65,12 @@ type BookUse uint8
 
 // The uses.
 const (
-	// NeedsOpenBook is refused while the book is closed. Unless its class is Read, no restore can follow it.
+	// NeedsOpenBook is refused while the book is closed. Once it has written, no restore can follow it.
 	NeedsOpenBook BookUse = iota
 	// ConfirmsAccess is refused too. A restore may follow it, and then asks for the confirmation again.
 	ConfirmsAccess
+	// ReportsPosition is refused too. A restore may follow it, since a report leaves nothing in the book.
+	ReportsPosition
 	// OutlastsRestore is NeedsOpenBook while the book is open. Before a restore, its handler keeps the change for afterwards.
 	OutlastsRestore
 	// IgnoresBook works whatever the book holds.
@@ -76,30 +79,28 @@ const (
 
 // refuseClosed must follow the barrier by which the call's credential was checked.
 func (c *Call) refuseClosed() error {
-	if use := c.route.BookUse; (use == NeedsOpenBook || use == ConfirmsAccess) && c.server.provider.Backups.Closed() {
+	if use := c.route.BookUse; use != OutlastsRestore && use != IgnoresBook && c.server.provider.Backups.Closed() {
 		return access.ErrBookClosed
 	}
 	return nil
 }
 
-// useBook keeps any later restore from losing what the call writes.
-func (c *Call) useBook(ctx context.Context) error {
-	use := c.route.BookUse
-	if c.route.Class == Read || use == ConfirmsAccess || use == IgnoresBook {
-		return nil
+// usingBook returns the context for a write's handler. It keeps any later restore from losing what the call writes.
+func (c *Call) usingBook(ctx context.Context) context.Context {
+	backups, use := c.server.provider.Backups, c.route.BookUse
+	mayBeLost := use == NeedsOpenBook || use == OutlastsRestore && !backups.Closed()
+	if backups.IsUsed() || c.route.Access == Public || !mayBeLost {
+		return ctx
 	}
-	if c.server.provider.Backups.IsUsed() {
-		return nil
-	} else if err := c.confirm(); err != nil {
-		return err
-	}
-	switch err := c.server.provider.Backups.Use(ctx); {
-	case err == nil, errors.Is(err, backup.ErrClosed) && use == OutlastsRestore:
-		return nil
-	case errors.Is(err, backup.ErrClosed):
-		return access.ErrBookClosed
-	}
-	return Fail(http.StatusServiceUnavailable, "no_majority", "this node cannot reach a majority of the provider's book; nothing was proposed, so try again or use another node")
+	return logs.BeforeWrites(ctx, func(ctx context.Context) error {
+		switch err := backups.Use(ctx); {
+		case err == nil:
+			return nil
+		case errors.Is(err, backup.ErrClosed):
+			return access.ErrBookClosed
+		}
+		return Fail(http.StatusServiceUnavailable, "no_majority", "this node cannot reach a majority of the provider's book; nothing was proposed, so try again or use another node")
+	})
 }
 
 func (s *Server) rotate(ctx context.Context, c *Call) error {

@@ -29,8 +29,8 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/route":                 {Serve: previewRoute},
 		"POST /v1/query":                 {Serve: s.query, ReadsIndex: true, Query: page},
 
-		"POST /v1/positions":                   {Serve: s.reportPositions, Class: Urgent},
-		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, ReadsIndex: true, Class: Urgent},
+		"POST /v1/positions":                   {Serve: s.reportPositions, BookUse: ReportsPosition, Class: Urgent},
+		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, BookUse: ReportsPosition, ReadsIndex: true, Class: Urgent},
 		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
 		"POST /v1/reservations/{id}/positions": {Serve: withPass(s.reportWithPass), Class: Urgent, Access: Public},
 		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition)},

@@ -44,9 +44,9 @@ func (c *Call) handle(ctx context.Context) error {
 		c.tellApart(ctx)
 	}
 	if c.route.Lasting { // Its work outlives ctx.
-		c.Request = c.Request.WithContext(attempts.WithOriginOf(c.Request.Context(), ctx))
+		c.Request = c.Request.WithContext(c.usingBook(attempts.WithOriginOf(c.Request.Context(), ctx)))
 	}
-	err = c.route.Serve(ctx, c)
+	err = c.route.Serve(c.usingBook(ctx), c)
 	if origin.Stated {
 		err = c.settleRefusal(ctx, err)
 		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.

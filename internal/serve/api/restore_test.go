@@ -169,3 +169,50 @@ func TestARestoreDoesNotOutliveTheKeyThatBeganIt(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, statusAt(t, conn))
 	require.True(t, n.Backups.Closed())
 }
+
+func TestOnlyACallThatWritesBarsAnotherRestore(t *testing.T) {
+	t.Parallel()
+	pool := providertest.New(t, providertest.Options{})
+	n, ctx := serve(t, pool, "alpha-1"), t.Context()
+	var wrong, right bytes.Buffer
+	require.NoError(t, n.owner.Backup(ctx, &wrong))
+	file(t, n.operator, "f", plan(pad(0)))
+	require.NoError(t, n.owner.Backup(ctx, &right))
+	n = n.foundBook(t, pool)
+	n.restore(t, wrong.Bytes())
+	for _, route := range []string{"POST /v1/flights/f/positions", "PUT /v1/flights/g", "PUT /v1/subscriptions/s", "POST /v1/credentials", "PUT /v1/operators/acme"} {
+		method, path, _ := strings.Cut(route, " ")
+		err := n.owner.Do(ctx, client.Request{Method: method, Path: path, Body: []byte(`{"point":[500,500]}`)}, nil)
+		require.Equal(t, http.StatusBadRequest, client.StatusOf(err), route)
+		require.False(t, n.Backups.IsUsed(), route)
+	}
+	n.restore(t, right.Bytes())
+	file(t, n.operator, "g", plan(pad(1)))
+	require.True(t, n.Backups.IsUsed())
+}
+
+func TestANodeIsNotReadyForCallersWhileItsBookIsClosed(t *testing.T) {
+	t.Parallel()
+	pool := providertest.New(t, providertest.Options{})
+	n, probe := serve(t, pool, "alpha-1"), client.Request{Method: http.MethodGet, Path: "/readyz"}
+	var backup bytes.Buffer
+	require.NoError(t, n.owner.Backup(t.Context(), &backup))
+	n = n.foundBook(t, pool)
+	once, err := client.New(client.Config{URLs: []string{n.web.URL}, NoRetry: true})
+	require.NoError(t, err)
+	defer once.Close()
+	require.ErrorContains(t, once.Do(t.Context(), probe, nil), client.WaitsForRestore)
+	n.restore(t, backup.Bytes())
+	require.NoError(t, n.owner.Do(t.Context(), probe, nil))
+}
+
+func TestARestoreLeavesOffACredentialThatIsSwitchedOff(t *testing.T) {
+	t.Parallel()
+	pool := providertest.New(t, providertest.Options{})
+	n := serve(t, pool, "alpha-1")
+	var backup bytes.Buffer
+	require.NoError(t, n.owner.Backup(t.Context(), &backup))
+	n.Reconfigure(t, func(c *provider.Config) { c.Credentials.Emergency = "" })
+	n = n.foundBook(t, pool)
+	require.Equal(t, []string{"operator", "provider"}, n.restore(t, backup.Bytes()).Retired)
+}

@@ -164,7 +164,7 @@ func (r retirement) check() error {
 		return undecided("the book of %s has yet to let %s go", r.provider.ID, r.leaver)
 	case !r.book.Seated(r.judge) || r.book.Commit == 0:
 		return undecided("%s has no copy of the book, or no seat in it, so it cannot tell whether %s can be spared: "+
-			"start the other nodes of %s", r.judge, r.leaver, r.provider.ID)
+			"start the other nodes of %s. If every copy is lost, 'airpact charter add-node' takes the name with no retirement", r.judge, r.leaver, r.provider.ID)
 	}
 	seats := slices.Concat(r.book.Peers, r.book.Outgoing)
 	for _, seat := range seats {

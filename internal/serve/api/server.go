@@ -316,9 +316,6 @@ func (c *Call) admit(ctx context.Context) error {
 	if c.Caller.ReadOnly && c.route.Class != Read && !c.route.Subscribes {
 		return Fail(http.StatusForbidden, "read_only", "this credential is read-only")
 	}
-	if err := c.useBook(ctx); err != nil {
-		return err
-	}
 	return c.Enter(c.counted(), c.route.Prioritised && c.Caller.MaxPriority > 0)
 }
 

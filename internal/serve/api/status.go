@@ -83,7 +83,7 @@ func (s *Server) getEvidence(_ context.Context, c *Call) error {
 func answerEmpty(_ context.Context, c *Call) error { return c.JSON(http.StatusOK, struct{}{}) }
 
 func (s *Server) getReady(ctx context.Context, c *Call) error {
-	if status := s.Status(); !status.Ready {
+	if status := s.Status(); !status.Ready || s.provider.Backups.Closed() {
 		return Fail(http.StatusServiceUnavailable, "not_ready", "this node is not ready: %s",
 			cmp.Or(status.Index.Waiting, status.Book.Waiting, "it is starting or stopping"))
 	}

@@ -1,0 +1,81 @@
+package successor
+
+// This file saves the book of a provider that has returned to find a successor. Its nodes stop
+// for good within a moment of their start, so no backup can be taken from them in the usual way.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+// HasLeft reports whether a node in the provider's folder has met a successor, and none there runs.
+func HasLeft(m *pool.Member) bool {
+	met := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return node.IsSucceeded(m.NodeDir(n.Name)) })
+	return met && requireStopped(m) == nil
+}
+
+// SaveBook writes a backup from the folders of a provider's stopped nodes.
+func SaveBook(m *pool.Member, w io.Writer) error {
+	dir, err := latestBook(m)
+	if err != nil {
+		return err
+	}
+	var indexes sources
+	for _, n := range m.Nodes {
+		indexes.add(m.NodeDir(n.Name), nil)
+	}
+	if len(indexes.sound) == 0 {
+		return errors.Join(indexes.LeftOut...)
+	}
+	last := indexes.sound[0]
+	for _, c := range indexes.sound {
+		if last.End().Before(c.End()) {
+			last = c
+		}
+	}
+	return node.ReadBook(dir, func(b *book.Machine, _ ledger.View) error {
+		return backup.SaveStopped(m.ID, b, last.Machine.Index(), w)
+	})
+}
+
+// latestBook returns the folder whose book would win an election. That has every answered write only if half of the book's seats are compared.
+func latestBook(m *pool.Member) (dir string, _ error) {
+	var (
+		latest  ledger.View
+		read    []string
+		leftOut []error
+	)
+	for _, n := range m.Nodes {
+		err := node.ReadBook(m.NodeDir(n.Name), func(_ *book.Machine, view ledger.View) error {
+			if view.Applied.Index == 0 {
+				return errors.New("its book is empty")
+			}
+			if read = append(read, n.Name); latest.Applied.Before(view.Applied) {
+				dir, latest = m.NodeDir(n.Name), view
+			}
+			return nil
+		})
+		if err != nil {
+			leftOut = append(leftOut, fmt.Errorf("%s: %w", n.Name, err))
+		}
+	}
+	compared := 0
+	for _, seat := range latest.Seats.Current {
+		if slices.Contains(read, seat.Node) {
+			compared++
+		}
+	}
+	if seats := len(latest.Seats.Current); compared == 0 || 2*compared < seats { // Half of them meet every majority.
+		return "", errors.Join(append(leftOut, fmt.Errorf("too few copies of the book are here to tell the latest: move the nodes' folders into %s", m.Dir))...)
+	}
+	return dir, nil
+}
