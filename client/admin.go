@@ -147,7 +147,7 @@ func (c *Client) IssueCredential(ctx context.Context, want CredentialRequest) (*
 // RevokeCredential revokes a credential at every node of the provider. If it succeeds, the passes and
 // end secrets that the credential could read have been replaced too; see ErrPassesPending.
 func (c *Client) RevokeCredential(ctx context.Context, id string) error {
-	return c.withdraw(ctx, Request{Method: http.MethodDelete, Path: "/v1/credentials/" + url.PathEscape(id)})
+	return c.withdraw(ctx, Request{Method: http.MethodDelete, Path: "/v1/credentials/" + url.PathEscape(id)}, nil)
 }
 
 // ConfirmCredential puts back in force a credential that a restore has left unconfirmed.

@@ -41,6 +41,11 @@ func (c *Client) Logins(ctx context.Context) (*Logins, error) {
 }
 
 // SetLogins replaces them at every node of the provider, for tokens old and new.
+// Settings that shut anyone out also replace passes, as a revocation does; see ErrPassesPending.
 func (c *Client) SetLogins(ctx context.Context, logins Logins) (*Logins, error) {
-	return call[Logins](ctx, c, Request{Method: http.MethodPut, Path: "/v1/logins", Body: &logins})
+	saved := new(Logins)
+	if err := c.withdraw(ctx, Request{Method: http.MethodPut, Path: "/v1/logins", Body: &logins}, saved); err != nil {
+		return nil, err
+	}
+	return saved, nil
 }

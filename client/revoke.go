@@ -22,7 +22,7 @@ var ErrPassesPending = errors.New("the old credential is refused, but passes and
 
 // withdraw is Do for such a call. What one attempt has learned holds, though a later one finds its node down.
 // Many passes take longer than Config.RetryFor, so that time starts again for as long as fewer are left.
-func (c *Client) withdraw(ctx context.Context, request Request) error {
+func (c *Client) withdraw(ctx context.Context, request Request, out any) error {
 	var inForce, advanced bool
 	fewest, watched := map[string]int{}, *c // Each node counts for itself.
 	watched.config.OnAttempt = func(ctx context.Context, a Attempt) {
@@ -38,7 +38,7 @@ func (c *Client) withdraw(ctx context.Context, request Request) error {
 		}
 	}
 	request.advanced = func() bool { return advanced }
-	err := watched.Do(ctx, request, nil)
+	err := watched.Do(ctx, request, out)
 	if err != nil && inForce && StatusOf(err) != http.StatusGone { // A later rotation has then replaced this one's token.
 		return fmt.Errorf("%w: %w", ErrPassesPending, err)
 	}

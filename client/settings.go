@@ -24,7 +24,7 @@ type Rotation struct {
 // Rotate puts a rotation in force at every node of the provider. It needs no credential.
 // If its error wraps ErrPassesPending, the new token is in force, and must be kept.
 func (c *Client) Rotate(ctx context.Context, r Rotation) error {
-	return c.WithToken("").withdraw(ctx, Request{Method: http.MethodPost, Path: "/v1/rotations", Body: &r})
+	return c.WithToken("").withdraw(ctx, Request{Method: http.MethodPost, Path: "/v1/rotations", Body: &r}, nil)
 }
 
 // The kinds of ProviderEvent.

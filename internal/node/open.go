@@ -94,9 +94,13 @@ func (n *node) openBook() error {
 	if n.bookCuts, err = access.OpenCuts(n.options.Dir); err != nil {
 		return err
 	}
+	if n.revocations, err = access.OpenRevocations(n.options.Dir); err != nil {
+		return err
+	}
+	network := n.bookCuts.Tell(ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration), n.log)
 	n.witness.Book = n.bookGeneration
 	n.bookLog, err = n.openLog("book", replica.Config{
-		Group: group, Dir: n.path(BookDir), Network: n.bookCuts.Tell(ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration), n.log),
+		Group: group, Dir: n.path(BookDir), Network: n.revocations.Tell(network, machine.PoolVersion, n.log),
 		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
 		BeforeLoss: n.bookCuts.Note, Witness: &n.witness,
 		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
@@ -138,7 +142,7 @@ func (n *node) openProvider() (err error) {
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
-		ReplacesABook: n.replacesABook(),
+		Revocations: n.revocations, ReplacesABook: n.replacesABook(),
 	})
 	if err != nil {
 		return err

@@ -89,6 +89,7 @@ type node struct {
 	bookGeneration uint64        // of the book that is open
 	bookFounding   *charter.Book // likewise; nil for a first book
 	bookCuts       *access.Cuts
+	revocations    *access.Revocations
 	knownCharter   atomic.Pointer[charter.Charter] // charters.Present, for any goroutine
 	freshCharter   atomic.Pointer[charter.Charter]
 

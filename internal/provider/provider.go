@@ -66,6 +66,8 @@ type Config struct {
 	Folder string
 	// Cuts, if set, are that folder's, and the book's log uses them.
 	Cuts *access.Cuts
+	// Revocations, if set, are that folder's too.
+	Revocations *access.Revocations
 	// ReplacesABook says that the provider has lost an earlier book, so that an empty one must wait for a restore.
 	ReplacesABook bool
 	// Log feeds Index.
@@ -153,7 +155,7 @@ func New(config Config) (*Provider, error) {
 	var err error
 	p.Access, err = access.New(access.Config{
 		Node: p.node, Secret: p.secret, Credentials: config.Credentials, Rotated: config.Rotated,
-		Folder: config.Folder, Cuts: config.Cuts, ReplacesABook: config.ReplacesABook, Retention: config.Retention,
+		Folder: config.Folder, Cuts: config.Cuts, Revocations: config.Revocations, ReplacesABook: config.ReplacesABook, Retention: config.Retention,
 		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Seals: sealer{p}, Logger: p.logger,
 	})
 	if err != nil {

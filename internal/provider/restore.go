@@ -47,6 +47,8 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 		return nil, false, nil
 	case feed.IsSubscription(key):
 		value = feed.Unconfirmed(value, r.now()+unconfirmedLife.Microseconds())
+	case webhooks.IsHook(key):
+		value, err = webhooks.Stopped(value)
 	case webhooks.IsHosts(key):
 		value, err = webhooks.Unconfirmed(value)
 	default:

@@ -15,12 +15,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -38,6 +36,14 @@ const (
 	// resealWait is how long a revocation waits for the pool.
 	resealWait = 2 * time.Second
 )
+
+// covers reports whether the order under a name is for an operator's flights.
+func covers(order, operator string) bool {
+	if order == access.EveryLogin {
+		return !access.IsBuiltIn(operator)
+	}
+	return order == everyOperator || order == operator
+}
 
 func tagOf(nonce []byte) secret.Order {
 	if len(nonce) == 0 {
@@ -90,17 +96,12 @@ func (s sealer) Finish(ctx context.Context, operators ...string) error {
 	defer cancel()
 	for _, operator := range operators {
 		if s.p.finishOrder(ctx, operator) != nil {
-			pending := passesPending()
+			pending := access.PassesPending()
 			pending.PassesLeft = s.p.resealing.left()
 			return pending
 		}
 	}
 	return nil
-}
-
-func passesPending() *Error {
-	return failure(http.StatusGatewayTimeout, client.CodePassesPending,
-		"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
 }
 
 // workOff takes an order's steps until it ends. Each step has its own time, so only ctx limits how many there are.
@@ -158,6 +159,9 @@ func (p *Provider) resealer() dutyStep {
 // firstSeal returns the seal for a new flight. If it did not name a pending order, that would not end while the operator kept filing.
 func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 	nonce, pending, err := p.book.Get(resealPrefix + everyOperator) // A fork can bring that back after its restore has ended.
+	if !pending && err == nil && covers(access.EveryLogin, operator) {
+		nonce, pending, err = p.book.Get(resealPrefix + access.EveryLogin)
+	}
 	if !pending && err == nil {
 		nonce, _, err = p.book.Get(latestOrderPrefix + operator)
 	}

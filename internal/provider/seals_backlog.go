@@ -9,7 +9,6 @@ package provider
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -104,7 +103,7 @@ type sealOrder struct {
 // look makes the order's backlog, or drops the order if nothing is left to do.
 func (o sealOrder) look(ctx context.Context) (more bool, err error) {
 	p, key := o.p, resealPrefix+o.operator
-	anyones := o.operator == everyOperator || strings.HasPrefix(o.operator, access.LostCredential)
+	anyones := o.operator == everyOperator || o.operator == access.EveryLogin || strings.HasPrefix(o.operator, access.LostCredential)
 	lineage := p.Lineage()
 	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == o.operator })
 	if err == nil {
@@ -120,17 +119,19 @@ func (o sealOrder) look(ctx context.Context) (more bool, err error) {
 		return p.dropOrder(ctx, key, o.nonce, orderReseal(holder)...)
 	}
 	// A flight whose name is lost may be anyone's. So every order covers it, and two at once
-	// would undo each other's work for ever. All therefore help the first. So they do if the first covers every flight.
+	// would undo each other's work for ever. All therefore help the first. So they do if the first covers their flights.
 	all, err := p.pendingReseals()
 	if err != nil || len(all) == 0 {
 		return false, err
 	}
-	if shared := len(flights[""]) > 0 || all[0] == everyOperator; shared && all[0] < o.operator {
+	if shared := len(flights[""]) > 0 || covers(all[0], o.operator); shared && all[0] < o.operator {
 		return true, p.workOff(ctx, all[0])
 	}
-	covered := slices.Concat(flights[""], flights[o.operator])
-	if o.operator == everyOperator {
-		covered = slices.Concat(slices.Collect(maps.Values(flights))...)
+	var covered []index.ID
+	for operator, ids := range flights {
+		if operator == "" || covers(o.operator, operator) {
+			covered = append(covered, ids...)
+		}
 	}
 	stale := slices.DeleteFunc(covered, func(id index.ID) bool { _, is := o.isStale(id); return !is })
 	if len(stale) == 0 && !lineage.ended() {

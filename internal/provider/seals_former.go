@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -14,11 +15,11 @@ import (
 func (s sealer) Missing(ctx context.Context, wanted func(operator string) (bool, error)) (operators []string, _ error) {
 	p := s.p
 	if p.PoolReady() != nil || p.Fresh(ctx) != nil {
-		return nil, passesPending()
+		return nil, access.PassesPending()
 	}
 	flights, err := p.sealedFlights(ctx)
 	if err != nil {
-		return nil, passesPending()
+		return nil, access.PassesPending()
 	}
 	for operator, ids := range flights {
 		if is, err := wanted(operator); err != nil {

@@ -47,7 +47,7 @@ func (p *Provider) GuardPass(c Caller, token, flight string) PassGuard {
 func (g PassGuard) Check(ctx context.Context, f *Flight, wrote bool) (err error) {
 	withheld := g.caller.ReadOnly
 	if !withheld && f.Pass != "" {
-		withheld, err = g.p.Access.IsRevoked(g.token, func() error { return g.freshen(ctx, f) })
+		withheld, err = g.p.Access.IsRevoked(g.caller, g.token, func() error { return g.freshen(ctx, f) })
 	}
 	if withheld {
 		f.Pass, f.EndSecret = "", ""

@@ -5,9 +5,11 @@ package access
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -28,6 +30,8 @@ const (
 	cutPrefix = SettingsPrefix + "c"
 	// suspendedFile has a JSON object with the Revision of each suspended operator.
 	suspendedFile = "suspended.json"
+	// suspendedSumFile has that file's checksum. It stands apart, since 89deb96 takes each key of the object for an operator.
+	suspendedSumFile = "suspended.sum"
 )
 
 type aside struct {
@@ -36,6 +40,8 @@ type aside struct {
 	// turn is held to use suspended, which is what its file says.
 	turn      chan struct{}
 	suspended map[string]uint64
+	// unproved says that the file lacks its checksum, and must be written again.
+	unproved bool
 	// recalled is the era of the book (package backup) in which it was last given what the folder says, or 0.
 	recalled atomic.Uint64
 	// changed is set if the book's suspensions may differ from the file's.
@@ -49,17 +55,24 @@ type operatorRecord struct {
 	Revision uint64 `json:"revision,omitempty"`
 }
 
-func (a *aside) open(folder string, cuts *Cuts) error {
+func (a *aside) open(folder string, cuts *Cuts, logger *slog.Logger) error {
 	a.folder, a.cuts, a.turn = folder, cuts, make(chan struct{}, 1)
 	if folder == "" {
 		return nil
 	}
 	text, err := os.ReadFile(filepath.Join(folder, suspendedFile))
-	if err == nil {
-		err = json.Unmarshal(text, &a.suspended)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%s: %w; remove it, and the node writes it again", suspendedFile, err)
+	}
+	// One flipped bit turns fleet-1 into fleet-3, who would then be suspended at every node. A list of 89deb96 has no checksum yet.
+	sum, err := os.ReadFile(filepath.Join(folder, suspendedSumFile))
+	a.unproved = string(sum) != hashText(sha256.Sum256(text))
+	damaged := a.unproved && !errors.Is(err, os.ErrNotExist)
+	if damaged || json.Unmarshal(text, &a.suspended) != nil {
+		logger.Warn(suspendedFile + " fails its check, so it is ignored, and written again from the book")
+		a.suspended = nil
 	}
 	return nil
 }
@@ -104,13 +117,15 @@ func (g *Gate) saveSuspended() error {
 		a.changed.Store(true)
 		return nil
 	}
-	if err != nil || maps.Equal(names, a.suspended) {
+	if err != nil || maps.Equal(names, a.suspended) && !a.unproved {
 		return err
 	}
 	text, _ := json.Marshal(names) // It holds only strings and numbers.
-	if err = durable.WriteFile(filepath.Join(a.folder, suspendedFile), text); err == nil {
-		a.suspended = names
-	}
+	a.suspended = names
+	err = errors.Join(
+		durable.WriteFile(filepath.Join(a.folder, suspendedFile), text),
+		durable.WriteFile(filepath.Join(a.folder, suspendedSumFile), []byte(hashText(sha256.Sum256(text)))))
+	a.unproved = err != nil
 	return err
 }
 

@@ -56,6 +56,14 @@ type Caller struct {
 	Suspended bool
 	// until is when its token must be checked again, or zero.
 	until int64
+	// grant is what its token rests on. It is nil for a caller that has shown no token.
+	grant *Grant
+}
+
+// HasRightsOf reports whether two callers differ in nothing but their tokens.
+func (c Caller) HasRightsOf(other Caller) bool {
+	c.until, c.grant = other.until, other.grant
+	return c == other
 }
 
 // Subscriber is whose subscriptions the caller has. An operator's read-only
@@ -156,11 +164,9 @@ func (g *Gate) localCaller(token string) (Caller, error) {
 	if err != nil {
 		return Caller{}, err
 	}
-	operator, err := g.LocalOperator(caller.Operator)
-	if err != nil {
+	if caller, err = g.WithStanding(caller); err != nil {
 		return Caller{}, err
 	}
-	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
 	if known.bytes.Add(int64(len(token))+seenTokenBytes) > maxCallersBytes { // Logins come and go, and leave their tokens behind.
 		known.bytes.Store(0)
 		known.byHash.Clear()
@@ -175,7 +181,7 @@ func (g *Gate) remembered(known *callers, token string) (Caller, bool) {
 	if !ok || seen.token != token || seen.caller.until != 0 && g.expiryTime() >= seen.caller.until {
 		return Caller{}, false
 	}
-	return seen.caller, true
+	return seen.caller, !g.revocations.has(seen.caller.grant.Issued)
 }
 
 // expiryTime is the time by which tokens expire, which is the latest that it can be.
@@ -203,6 +209,7 @@ func (g *Gate) bearer(builtIn map[string]string, token string) (Caller, error) {
 	hash := hashText(sha256.Sum256([]byte(token)))
 	for role, caller := range builtInCallers {
 		if builtIn[role] == hash {
+			caller.grant = &Grant{BuiltIn: hash}
 			return caller, nil
 		}
 	}
@@ -230,20 +237,11 @@ func (c Caller) As(operator string) (Caller, error) {
 	return Caller{Operator: operator}, cmp.Or(c.MustBeProvider(), checkOperator(operator))
 }
 
-// IsRevoked reports whether the local book, after freshen, lacks a credential that was good. One that has only expired is not revoked.
-func (g *Gate) IsRevoked(token string, freshen func() error) (bool, error) {
-	if isLogin(token) { // Only its issuer can revoke a login.
-		return false, nil
-	}
-	if err := freshen(); err != nil {
-		return true, err
-	}
-	if _, err := g.localCaller(token); err == nil {
-		return false, nil
-	}
-	id, _, _ := strings.Cut(token, ".")
-	issued, _, err := g.issued(id)
-	return issued == nil, err
+// WithStanding returns a caller with the limits and the suspension that the local book now gives its operator.
+func (g *Gate) WithStanding(c Caller) (Caller, error) {
+	operator, err := g.LocalOperator(c.Operator)
+	c.Limits, c.Suspended = operator.Limits, operator.Suspended
+	return c, err
 }
 
 // MustHaveCustody refuses a caller that may not watch the flights in custody.

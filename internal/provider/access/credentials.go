@@ -1,6 +1,6 @@
 package access
 
-// This file issues and revokes operators' credentials. A token is its id and an HMAC of
+// This file issues and confirms operators' credentials. A token is its id and an HMAC of
 // that id, so the book need hold only the id and its rights.
 
 import (
@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +43,7 @@ func (g *Gate) credentialID(token string) (string, error) {
 // issued returns a credential and its record from the local book, which may be stale. One that is unknown or revoked is nil.
 func (g *Gate) issued(id string) (c *Credential, record []byte, err error) {
 	record, _, err = g.book.Get(credentialPrefix + id)
-	if err == nil && len(record) > 0 {
+	if err == nil && len(record) > 0 && !g.revocations.has(id) {
 		err = json.Unmarshal(record, &c)
 	}
 	if err != nil {
@@ -64,7 +63,7 @@ func (g *Gate) holder(id string) (Caller, error) {
 	case c.Unconfirmed:
 		return Caller{}, fail.New(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
 	}
-	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody}
+	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody, grant: &Grant{Issued: id}}
 	if !c.Expires.IsZero() {
 		caller.until = c.Expires.UnixMicro()
 	}
@@ -115,64 +114,6 @@ func (g *Gate) checkRights(prefix string, maxPriority int, authority string) err
 	return nil
 }
 
-// Revoke withdraws an issued credential. Its operator's flights stay, with new passes and end secrets.
-// That holds too for one that the book has lost.
-func (g *Gate) Revoke(ctx context.Context, c Caller, id string) error {
-	if err := c.MustBeProvider(); err != nil {
-		return err
-	}
-	if err := CheckName("id", id); err != nil {
-		return err
-	}
-	if err := g.logs.FreshBook(ctx); err != nil {
-		return err
-	}
-	key := credentialPrefix + id
-	record, found, err := g.book.Get(key)
-	if err != nil {
-		return fail.Unavailable(fail.TheBook, err)
-	} else if !found && !g.secret.IssuedTo(id, "") {
-		return fail.NotFound("credential")
-	}
-	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
-	var (
-		holder  Credential
-		awaited []string
-	)
-	reseal := func(operator string) {
-		txn.Puts, awaited = append(txn.Puts, g.seals.Order(operator)...), []string{operator}
-	}
-	switch {
-	case !found:
-		reseal(LostCredential + id)
-	case json.Unmarshal(record, &holder) != nil: // This is a repeat, and the book no longer says whose the credential was.
-		if awaited, err = g.seals.Pending(); err != nil {
-			return fail.Unavailable(fail.TheBook, err)
-		}
-		owed, err := g.owedSeals(ctx, id)
-		if err != nil {
-			return err
-		}
-		for _, operator := range owed {
-			if !slices.Contains(awaited, operator) {
-				txn.Puts, awaited = append(txn.Puts, g.seals.Order(operator)...), append(awaited, operator)
-			}
-		}
-	default:
-		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
-		if !g.secret.IssuedTo(id, "") {
-			txn.Puts = append(txn.Puts, book.Put{Key: revokedSincePrefix + id, Value: []byte{}})
-		}
-		if !holder.ReadOnly {
-			reseal(holder.Operator)
-		}
-	}
-	if err := g.logs.WriteBook(ctx, txn); err != nil {
-		return err
-	}
-	return g.seals.Finish(ctx, awaited...)
-}
-
 // Confirm puts in force a credential that came from a backup. It never undoes a revocation.
 func (g *Gate) Confirm(ctx context.Context, c Caller, id string) error {
 	if err := cmp.Or(c.MustBeProvider(), CheckName("id", id)); err != nil {
@@ -201,8 +142,8 @@ func (g *Gate) Credentials(ctx context.Context, c Caller, page string) (list []C
 		return nil, "", err
 	}
 	var damage error
-	err = g.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(_ string, value []byte) bool {
-		if len(value) == 0 {
+	err = g.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(key string, value []byte) bool {
+		if len(value) == 0 || g.revocations.has(strings.TrimPrefix(key, credentialPrefix)) {
 			return true
 		}
 		var issued Credential

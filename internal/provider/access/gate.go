@@ -3,10 +3,10 @@
 // A credential that has leaked must stop at every node as soon as its revocation is answered. But a node's
 // copy of the book may be behind, may have lost writes, or may come from a backup that is older than the
 // revocation. So a Gate checks each token behind a barrier of the book (callers.go), keeps in the node's
-// folder what the book cannot say once it has lost writes (aside.go, cuts.go), and takes nothing that a
+// folder what the book cannot say once it has lost writes (aside.go, cuts.go, revocations.go), and takes nothing that a
 // backup brings until the provider has confirmed it (restore.go).
 //
-//	Kinds of credential  credentials.go, reissue.go, logins.go, rotate.go, keyproof.go
+//	Kinds of credential  credentials.go, revoke.go, reissue.go, logins.go, rotate.go, keyproof.go
 //	Operators            operators.go, operators_early.go, subjects.go
 //	The nodes            settings.go, events.go
 package access
@@ -15,6 +15,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,12 @@ import (
 
 // LostCredential and a credential's id stand for the name of its operator in Seals, if the book has lost that credential.
 const LostCredential = "#"
+
+// EveryLogin stands in Seals for every operator that a login may name, which is each but the built-in ones.
+const EveryLogin = "*"
+
+// IsBuiltIn reports whether an operator is that of a built-in credential.
+func IsBuiltIn(operator string) bool { return slices.Contains(builtInOperators, operator) }
 
 // Seals takes back the passes and end secrets that a credential could have read.
 type Seals interface {
@@ -60,6 +67,7 @@ type Config struct {
 	Rotated       func(role, hash string)
 	Folder        string
 	Cuts          *Cuts
+	Revocations   *Revocations
 	ReplacesABook bool
 	Retention     time.Duration
 
@@ -96,6 +104,7 @@ type Gate struct {
 
 	loginKeys    *issuers.Keys
 	aside        aside
+	revocations  *Revocations
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[fail.Error]
 	stated       atomic.Bool // the book has the settings that this node was started with
@@ -105,11 +114,11 @@ type Gate struct {
 func New(c Config) (*Gate, error) {
 	g := &Gate{
 		id: c.Proposer.Provider, node: c.Node, secret: c.Secret, own: ownSettings(c), rotated: c.Rotated,
-		retention: c.Retention, replacesABook: c.ReplacesABook,
+		retention: c.Retention, replacesABook: c.ReplacesABook, revocations: c.Revocations,
 		proposer: c.Proposer, index: c.Proposer.Index, log: c.Proposer.Log, clock: c.Proposer.Now,
 		book: c.Book, records: records.Store{Book: c.Book}, logs: c.Logs, seals: c.Seals, logger: c.Logger,
 	}
-	if err := g.aside.open(c.Folder, c.Cuts); err != nil {
+	if err := g.aside.open(c.Folder, c.Cuts, c.Logger); err != nil {
 		return nil, err
 	}
 	savedKeys := ""
@@ -125,9 +134,10 @@ func (g *Gate) Start(ctx context.Context, duties *attempts.Duties, backups *back
 	g.duties, g.backups, g.holdings = duties, backups, holdings
 	unwatch, stopLogging := g.watchCallers(), g.followEvents(ctx)
 	g.followSettings(ctx, g.rotated)
-	stopKeeping := g.keepAside(ctx)
+	stopKeeping, stopLevelling := g.keepAside(ctx), g.keepRevocations(ctx)
 	return func() {
 		stopKeeping()
+		stopLevelling()
 		unwatch()
 		stopLogging()
 	}

@@ -1,38 +1,49 @@
 package access
 
-// This file lets what a caller has left behind, such as a webhook, last only as long as its credential.
+// This file lets what a caller has left behind, such as a webhook or a request in progress, last only as long as its access.
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
+	"errors"
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider/fail"
 )
 
-// Grant names a credential without giving it away, so it may be stored. One field is set.
+// Grant names a credential without giving it away, so it may be stored. One of BuiltIn, Issued and Issuer is set.
 type Grant struct {
 	// BuiltIn is the hash of a built-in credential, and Issued the id of an issued one.
 	BuiltIn string `json:"built_in,omitempty"`
 	Issued  string `json:"issued,omitempty"`
-	// Issuer stands for a login. Its token lasts minutes, so the grant lasts while the provider takes that issuer's.
+	// Issuer stands for a login. Its token lasts minutes, so the grant lasts while the provider would take another like it.
 	Issuer string `json:"issuer,omitempty"`
+	// User is a hash of who logged in, Role the name of the role that gave the rights, if there
+	// were roles, and Terms those of the settings then. A grant that was stored under pool version 4 has none.
+	User  string `json:"user,omitempty"`
+	Role  string `json:"role,omitempty"`
+	Terms string `json:"terms,omitempty"`
 }
 
-// GrantOf returns the grant of a token that has been authenticated.
-func (g *Gate) GrantOf(token string) (Grant, error) {
-	if hash := hashText(sha256.Sum256([]byte(token))); g.isBuiltIn(hash) {
-		return Grant{BuiltIn: hash}, nil
+// FromBackup is the grant of what a restore has brought back. It is never in force, since that may have been deleted since.
+var FromBackup = Grant{BuiltIn: "restored"}
+
+// GrantOf returns the grant to store for a token that has been authenticated.
+func (g *Gate) GrantOf(c Caller, token string) (Grant, error) {
+	grant, err := g.grantOf(c, token)
+	if g.book.PoolVersion() < 5 {
+		grant = grant.inVersion4()
 	}
-	if isLogin(token) {
-		logins, err := g.localLogins()
-		if err == nil { // The issuer may have been replaced since the token was checked.
-			_, err = g.localCaller(token)
+	return grant, err
+}
+
+func (g *Gate) grantOf(c Caller, token string) (_ Grant, err error) {
+	if c.grant == nil {
+		if c, err = g.localCaller(token); err != nil {
+			return Grant{}, err
 		}
-		return Grant{Issuer: logins.Issuer}, err
 	}
-	id, err := g.credentialID(token)
-	return Grant{Issued: id}, err
+	return *c.grant, nil
 }
 
 func (g *Gate) isBuiltIn(hash string) bool {
@@ -53,23 +64,60 @@ func (g *Gate) FreshGrants(ctx context.Context) error {
 	return err
 }
 
-// CheckGrant says why a grant is not in force according to the local book, or returns nil.
+var errExpired = fail.New(http.StatusUnauthorized, "unauthorized", "the credential has expired")
+
+// CheckGrant says why a grant to write is not in force according to the local book, or returns nil.
 func (g *Gate) CheckGrant(grant Grant) error {
 	switch {
+	case grant == FromBackup:
+		return fail.New(http.StatusUnauthorized, "unauthorized", "it came from a backup, and must be put again")
 	case grant.Issued != "":
 		caller, err := g.holder(grant.Issued)
 		if caller.until != 0 && g.expiryTime() >= caller.until {
-			return fail.New(http.StatusUnauthorized, "unauthorized", "the credential has expired")
+			return errExpired
 		}
 		return err
 	case grant.Issuer != "":
-		logins, err := g.localLogins()
-		if err == nil && (logins.Issuer != grant.Issuer || logins.Unconfirmed) {
-			return badLogin("this provider does not now take its issuer's")
-		}
-		return err
-	case !g.isBuiltIn(grant.BuiltIn):
+		return g.checkLogin(grant)
+	case grant.BuiltIn == "", !g.isBuiltIn(grant.BuiltIn):
 		return unauthorized()
 	}
 	return nil
+}
+
+func (g *Gate) checkLogin(grant Grant) error {
+	switch logins, err := g.localLogins(); {
+	case err != nil:
+		return err
+	case logins.Issuer != grant.Issuer, logins.Unconfirmed:
+		return badLogin("this provider does not now take its issuer's")
+	case grant.Terms == "":
+		return g.checkLoginOfVersion4()
+	case termsOf(logins) != grant.Terms, !letsWrite(logins, grant.Role):
+		return errLoginEnded
+	}
+	return nil
+}
+
+var errLoginEnded = badLogin("the provider has withdrawn its role, or changed the settings by which it was taken")
+
+// IsRevoked reports whether the local book, after freshen, has ended the access of a caller that it let in.
+// A credential that has only expired is not revoked.
+func (g *Gate) IsRevoked(c Caller, token string, freshen func() error) (bool, error) {
+	if err := freshen(); err != nil {
+		return true, err
+	} else if g.backups.Closed() { // A restore is replacing the passes, and counts on nobody reading the new ones.
+		return true, nil
+	}
+	grant, err := g.grantOf(c, token)
+	if now, good := g.remembered(g.callers.Load(), token); good && *now.grant == grant {
+		return now.ReadOnly, nil
+	}
+	err = cmp.Or(err, g.CheckGrant(grant))
+	if err == nil || errors.Is(err, errExpired) {
+		return false, nil
+	} else if refusal, ok := errors.AsType[*fail.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+		return true, nil
+	}
+	return true, err
 }

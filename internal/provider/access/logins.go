@@ -64,8 +64,7 @@ func (g *Gate) SetLogins(ctx context.Context, c Caller, want client.Logins) (cli
 		err = g.completeLogins(ctx, &want)
 	}
 	if err == nil {
-		value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
-		_, err = g.logs.WriteRecord(ctx, loginsKey, value, nil)
+		err = g.saveLogins(ctx, want)
 	}
 	return want, err
 }
@@ -166,8 +165,10 @@ func (g *Gate) login(token string) (Caller, error) {
 		}
 		role = l.Roles[i]
 	}
+	user, _ := claims["sub"].(string)
 	return Caller{
 		Operator: name, MaxPriority: role.MaxPriority, Authority: role.Authority, ReadOnly: role.ReadOnly, Custody: role.Custody, until: until.UnixMicro(),
+		grant: &Grant{Issuer: l.Issuer, User: shortHash(cmp.Or(user, token)), Role: role.Name, Terms: termsOf(l)},
 	}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -95,6 +96,11 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 			return fail.Unavailable(fail.TheBook, err)
 		}
 		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
+		if len(record) == 0 && changed(was.OperatorSettings, change).Suspended {
+			if err := g.refuseMisspelt(name); err != nil {
+				return err
+			}
+		}
 		if err := g.addEarlyChange(txn, name, change); err != nil {
 			return err
 		}
@@ -138,6 +144,21 @@ func (g *Gate) Operators(ctx context.Context, c Caller, page string) (*client.Op
 	if err := g.logs.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
+	known, err := g.knownOperators()
+	if err != nil {
+		return nil, err
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(name string) bool { return !known[name] || name <= page })
+	list := new(client.OperatorList)
+	if len(names) > records.PageSize {
+		names, list.Next = names[:records.PageSize], names[records.PageSize-1]
+	}
+	list.Operators, err = g.describeOperators(names)
+	return list, err
+}
+
+// knownOperators is true for each that has a credential, settings or a live flight.
+func (g *Gate) knownOperators() (map[string]bool, error) {
 	known := g.holdings.Holders()
 	err := errors.Join(
 		g.book.Scan(book.Prefix(operatorPrefix), func(key string, _ []byte) bool {
@@ -154,13 +175,22 @@ func (g *Gate) Operators(ctx context.Context, c Caller, page string) (*client.Op
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(name string) bool { return !known[name] || name <= page })
-	list := new(client.OperatorList)
-	if len(names) > records.PageSize {
-		names, list.Next = names[:records.PageSize], names[records.PageSize-1]
+	return known, nil
+}
+
+// refuseMisspelt keeps a provider from suspending ACME, whom it does not know, and believing that acme has stopped.
+// Any other unknown name is taken, since an operator with only a login is unknown until it flies.
+func (g *Gate) refuseMisspelt(name string) error {
+	known, err := g.knownOperators()
+	if err != nil || known[name] {
+		return err
 	}
-	list.Operators, err = g.describeOperators(names)
-	return list, err
+	for _, other := range slices.Sorted(maps.Keys(known)) {
+		if known[other] && strings.EqualFold(other, name) {
+			return fail.Invalid("operator", "is unknown, but %s is known, and case counts. To suspend %s all the same, first give it a limit", other, name)
+		}
+	}
+	return nil
 }
 
 func (g *Gate) describeOperators(names []string) (operators []client.Operator, err error) {

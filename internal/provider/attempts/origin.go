@@ -44,6 +44,8 @@ type Origin struct {
 	Repeats uint64
 	// HungUp, which may be nil, reports whether the client has closed the connection.
 	HungUp func() bool
+	// AfterHold, which may be nil, refuses a request whose caller has lost its access while it was held.
+	AfterHold func(context.Context) error
 
 	// named is the basis as it was stated, and onBranch says that this node has found it to be of its own log (basis.go).
 	named    Basis
@@ -183,6 +185,11 @@ func (o *Origin) hold(ctx context.Context, undoes index.Undoing) error {
 	Pause(ctx, wait-time.Since(o.read))
 	if err := admission.Of(ctx).Place(); err != nil {
 		return err
+	}
+	if o.AfterHold != nil && ctx.Err() == nil {
+		if err := o.AfterHold(ctx); err != nil {
+			return err
+		}
 	}
 	return o.gone(ctx)
 }

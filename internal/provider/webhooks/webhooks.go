@@ -94,6 +94,17 @@ type hook struct {
 // Key returns that of a webhook's record in the book.
 func Key(operator, id string) string { return hookPrefix + operator + "\x00" + id }
 
+// IsHook reports whether a key of the book is that of a webhook.
+func IsHook(key string) bool { return strings.HasPrefix(key, hookPrefix) }
+
+// Stopped returns a backup's record of a webhook as a restore is to write it. Only its operator knows whether it was deleted since.
+func Stopped(record []byte) ([]byte, error) {
+	var h hook
+	err := json.Unmarshal(record, &h)
+	h.Grant = access.FromBackup
+	return encode(h), err
+}
+
 func (h hook) progressKey() string { return progressPrefix + h.Operator + "\x00" + h.ID }
 
 // encode is for this package's records and messages, which hold only strings, numbers and valid times.
@@ -103,9 +114,13 @@ func encode(value any) []byte {
 }
 
 // signingKey is derived, so a repeated registration gets the same one and no backup holds it.
-// It depends on the credential, so whoever held a revoked one cannot sign for its successor.
+// It depends on the credential or the user, so whoever has left cannot sign for a successor.
 func (s *Service) signingKey(h hook) []byte {
-	key := s.config.Secret.WebhookKey(strings.Join([]string{h.Operator, h.ID, h.Grant.BuiltIn, h.Grant.Issued, h.Grant.Issuer}, "\x00"))
+	parts := []string{h.Operator, h.ID, h.Grant.BuiltIn, h.Grant.Issued, h.Grant.Issuer}
+	if h.Grant.User != "" {
+		parts = append(parts, h.Grant.User)
+	}
+	key := s.config.Secret.WebhookKey(strings.Join(parts, "\x00"))
 	return key[:]
 }
 
@@ -115,7 +130,7 @@ func (s *Service) Put(ctx context.Context, c access.Caller, token, id, address s
 	if err := cmp.Or(access.CheckName("id", id), checkURL(address)); err != nil {
 		return client.Webhook{}, false, err
 	}
-	if h.Grant, err = s.config.Access.GrantOf(token); err != nil {
+	if h.Grant, err = s.config.Access.GrantOf(c, token); err != nil {
 		return client.Webhook{}, false, err
 	}
 	existed, err := s.config.Logs.WriteRecord(ctx, Key(h.Operator, id), encode(h), func(txn *book.Txn, adds bool) error {

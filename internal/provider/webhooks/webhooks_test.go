@@ -215,7 +215,7 @@ func TestAReceiverThatIsGoneIsLeftAloneUntilItIsPutAgain(t *testing.T) {
 	})
 }
 
-func TestAWebhookFromABackupWaitsUntilItsCredentialAndHostAreConfirmed(t *testing.T) {
+func TestAWebhookFromABackupWaitsUntilAllIsConfirmedAndItIsPutAgain(t *testing.T) {
 	confirmations := []func(*world){
 		func(w *world) { w.ok(nil, w.other.Confirm(w.ctx(), owner, w.credential.ID)) },
 		func(w *world) { w.allow("w.test", "second.test") },
@@ -240,7 +240,14 @@ func TestAWebhookFromABackupWaitsUntilItsCredentialAndHostAreConfirmed(t *testin
 			confirmations[first](w)
 			w.wait(3 * time.Second)
 			w.knows(w.receiver, flights{})
+			_, _, err := w.other.Webhooks.Put(w.ctx(), acme, w.credential.Token, "w", "https://w.test/")
+			require.Error(w, err)
 			confirmations[1-first](w)
+			w.wait(3 * time.Second)
+			w.knows(w.receiver, flights{}) // It may have been deleted since the backup.
+			require.Contains(w, w.inspect().Stopped, "put again")
+			_, _, err = w.other.Webhooks.Put(w.ctx(), acme, w.credential.Token, "w", "https://w.test/")
+			require.NoError(w, err)
 			w.wait(3 * time.Second)
 			w.knows(w.receiver, flights{"f": "accepted"})
 			tries, _ := builtIn.since()

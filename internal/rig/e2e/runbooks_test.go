@@ -3,6 +3,7 @@ package e2e
 // These tests follow the manual's steps where those once lost a key, a book or history.
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -23,11 +25,23 @@ import (
 func TestRotationsThatAreStartedTogetherTakeTurns(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
+	dir := filepath.Join(p.Dir, "skyledger")
+	other := flock.New(filepath.Join(dir, "provider.lock"))
+	require.NoError(t, other.Lock())
+	waiting := exec.CommandContext(patient(t), binary(t), "charter", "rotate-key", "--dir", dir)
+	says, err := waiting.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, waiting.Start())
+	said, _ := bufio.NewReader(says).ReadString('\n')
+	require.Contains(t, said, "Waiting for another command")
+	require.NoError(t, other.Unlock())
+	require.NoError(t, waiting.Wait())
+
 	var rotations errgroup.Group
 	for range 6 {
 		rotations.Go(func() error {
 			rotation := exec.CommandContext(patient(t), binary(t), "charter", "rotate-key")
-			rotation.Env = append(os.Environ(), "AIRPACT_DIR="+filepath.Join(p.Dir, "skyledger"))
+			rotation.Env = append(os.Environ(), "AIRPACT_DIR="+dir)
 			if output, err := rotation.CombinedOutput(); err != nil {
 				return errors.New(string(output))
 			}

@@ -3,15 +3,26 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func (s *Server) issueCredential(ctx context.Context, c *Call) error {
-	var in client.CredentialRequest
-	if err := c.Decode(&in); err != nil {
+	var given struct {
+		client.CredentialRequest
+		// Go's zero time stands for "never", and is also the first moment of year 1. A pointer tells the two apart.
+		Expires *time.Time `json:"expires"`
+	}
+	if err := c.Decode(&given); err != nil {
 		return err
+	}
+	in := given.CredentialRequest
+	if given.Expires != nil {
+		if in.Expires = *given.Expires; in.Expires.IsZero() {
+			return invalid("expires", "must be in the future")
+		}
 	}
 	issued, err := s.provider.Access.Issue(ctx, c.Caller, client.Credential{
 		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Expires: in.Expires.UTC(),

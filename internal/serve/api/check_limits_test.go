@@ -41,3 +41,16 @@ func TestADryRunIsNotClearPastItsProvidersQuota(t *testing.T) {
 	refusal := failure(t, http.StatusForbidden, errOf(n.owner.File(t.Context(), "f", plan(wide))))
 	require.Equal(t, refusal.Problem, failure(t, http.StatusForbidden, errOf(n.owner.Check(t.Context(), plan(wide)))).Problem)
 }
+
+func TestADryRunAtANodeThatLagsKnowsOfASuspensionAndOfItsEnd(t *testing.T) {
+	t.Parallel()
+	pool, ctx := providertest.New(t, providertest.Options{Nodes: 2}), t.Context()
+	near, far := serve(t, pool, "alpha-1"), serve(t, pool, "alpha-2")
+	acme, _ := far.official(t, "acme")
+	require.NoError(t, errOf(acme.Check(ctx, plan(pad(0)))))
+	far.BookLog.Lag(true)
+	require.NoError(t, errOf(near.owner.SetOperator(ctx, "acme", client.OperatorSettings{Suspended: true})))
+	failure(t, http.StatusForbidden, errOf(acme.Check(ctx, plan(pad(0)))))
+	require.NoError(t, errOf(near.owner.SetOperator(ctx, "acme", client.OperatorSettings{})))
+	require.NoError(t, errOf(acme.Check(ctx, plan(pad(0)))))
+}

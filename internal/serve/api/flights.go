@@ -119,6 +119,14 @@ func (s *Server) check(ctx context.Context, c *Call) error {
 		return err
 	}
 	obstacles, err := s.provider.Check(ctx, c.Caller, c.Query.Get("flight"), request)
+	// The node judged by the limits and the suspension that it remembered. The book's barrier may show later ones.
+	if refusal := c.confirm(); refusal != nil {
+		return refusal
+	} else if now, failure := s.provider.Access.WithStanding(c.Caller); failure != nil {
+		return failure
+	} else if now != c.Caller {
+		obstacles, err = s.provider.Check(ctx, now, c.Query.Get("flight"), request)
+	}
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ func (c *Call) handle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.route.Access != Public && c.route.BookUse != IgnoresBook { // The others need no credential.
+		origin.AfterHold = c.admitAgain
+	}
 	ctx = attempts.WithOrigin(ctx, origin)
 	if c.isKeyed() {
 		c.tellApart(ctx)
@@ -60,6 +63,15 @@ func (c *Call) handle(ctx context.Context) error {
 		} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
 			err = provider.Explain(away)
 		}
+	}
+	return err
+}
+
+// admitAgain is for a write that has been held. Its caller may have been revoked or suspended meanwhile, and that answered.
+func (c *Call) admitAgain(ctx context.Context) error {
+	now, err := c.server.provider.Access.Authenticate(ctx, c.Bearer())
+	if err == nil && !now.HasRightsOf(c.Caller) {
+		return Fail(http.StatusServiceUnavailable, "not_ready", "the caller's rights changed while the request was held; nothing was proposed, so try again")
 	}
 	return err
 }

@@ -201,6 +201,7 @@ func TestANodeIsNotReadyForCallersWhileItsBookIsClosed(t *testing.T) {
 	once, err := client.New(client.Config{URLs: []string{n.web.URL}, NoRetry: true})
 	require.NoError(t, err)
 	defer once.Close()
+	require.Eventually(t, func() bool { return n.server.Status().Ready }, time.Minute, 10*time.Millisecond)
 	require.ErrorContains(t, once.Do(t.Context(), probe, nil), client.WaitsForRestore)
 	n.restore(t, backup.Bytes())
 	require.NoError(t, n.owner.Do(t.Context(), probe, nil))

@@ -1,0 +1,71 @@
+package access
+
+// This file says whom a change of the settings for logins shuts out, and takes back the passes that they could read.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
+)
+
+// termsOf stands for the settings that say which tokens are taken, and how they are read.
+// It leaves out the keys' address, which moves with no change of who may log in.
+func termsOf(l client.Logins) string {
+	return shortHash(fmt.Sprintf("%q %q %q %q %t", l.Issuer, l.Audience, l.OperatorClaim, l.RolesClaim, l.IDTokens))
+}
+
+func shortHash(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:16])
+}
+
+// letsWrite reports whether a login with a role may write. The role is "" if it was let in while there were none.
+func letsWrite(l client.Logins, role string) bool {
+	i := slices.IndexFunc(l.Roles, func(r client.Role) bool { return r.Name == role })
+	return len(l.Roles) == 0 || i >= 0 && !l.Roles[i].ReadOnly
+}
+
+// narrows reports whether some login that could read passes under was may be unable to under next.
+func narrows(was, next client.Logins) bool {
+	switch {
+	case was.Issuer == "":
+		return false
+	case termsOf(was) != termsOf(next):
+		return true
+	case len(was.Roles) == 0:
+		return !letsWrite(next, "")
+	}
+	return slices.ContainsFunc(was.Roles, func(r client.Role) bool { return letsWrite(was, r.Name) && !letsWrite(next, r.Name) })
+}
+
+// saveLogins writes the settings. If they shut anyone out, it orders new seals as a revocation does.
+// No node knows which operators that user has been, so the order is for all that a login may name.
+func (g *Gate) saveLogins(ctx context.Context, next client.Logins) error {
+	value, _ := json.Marshal(next) // It holds only strings, numbers and flags.
+	_, err := g.logs.WriteRecord(ctx, loginsKey, value, func(txn *book.Txn, _ bool) error {
+		var was client.Logins
+		record, found, err := g.book.Get(loginsKey)
+		if found {
+			err = json.Unmarshal(record, &was)
+		}
+		if err != nil {
+			return fail.Unavailable(fail.TheBook, err)
+		}
+		txn.Conditions = append(txn.Conditions, book.Unchanged(loginsKey, record))
+		if narrows(was, next) && g.book.PoolVersion() >= 5 {
+			txn.Puts = append(append(txn.Puts, g.seals.Order(EveryLogin)...), book.Put{Key: narrowedKey, Value: []byte("true")})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return g.seals.Finish(ctx, EveryLogin)
+}

@@ -1,0 +1,13 @@
+# A flipped bit suspended another operator
+
+**Found by.** Independent testing of 89deb96.
+
+**How it showed.** `fleet-1` became `fleet-3` in one node's `suspended.json`, and every node then refused `fleet-3`. A zeroed sector kept the node from starting.
+
+**Cause.** The file had no checksum, and its names were written into a sound book.
+
+**Fix.** `suspended.sum` has its hash. A list that fails that, or cannot be parsed, is ignored and written again. The hash cannot be in the list, since 89deb96 would take its key for an operator.
+
+**Cost.** A list that 89deb96 wrote is believed until the node has first served. A crash between the two files loses one node's list until the book gives it again.
+
+**Test.** `TestADamagedListOfSuspensionsSuspendsNobodyElse`.
