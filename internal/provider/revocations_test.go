@@ -111,3 +111,12 @@ func TestADamagedListOfSuspensionsSuspendsNobodyElse(t *testing.T) {
 		})
 	}
 }
+
+func TestTheBookOfANewPoolServesNobodyByEarlierRules(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		a.Reconfigure(w, func(c *provider.Config) { c.FirstVersion = versions.Newest })
+		w.loseBook(a, "")
+		require.Equal(w, versions.Newest, a.Book.PoolVersion())
+	})
+}

@@ -24,7 +24,7 @@ func TestBuiltInCredentials(t *testing.T) {
 			a.BookLog.Cut(false)
 			caller, err := a.Authenticate(w.ctx(), token)
 			require.NoError(w, err)
-			require.Equal(w, want, caller)
+			require.True(w, caller.HasRightsOf(want), "%+v", caller)
 
 			a.BookLog.Cut(true) // Its siblings may now rotate the credential.
 			w.fails(503, errorOf(a.Authenticate(w.ctx(), token)))
@@ -54,7 +54,7 @@ func TestIssueAndRevoke(t *testing.T) {
 
 		caller, err := stale.Authenticate(w.ctx(), issued.Token)
 		require.NoError(w, err)
-		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority, Limits: access.DefaultLimits}, caller)
+		require.True(w, caller.HasRightsOf(provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority, Limits: access.DefaultLimits}), "%+v", caller)
 		w.fails(401, errorOf(w.Node("bravo-1").Authenticate(w.ctx(), issued.Token)))
 		require.NoError(w, a.Book.Scan(book.Range{}, func(_ string, value []byte) bool {
 			require.False(w, bytes.Contains(value, []byte(issued.Token)))

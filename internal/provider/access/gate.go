@@ -21,6 +21,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/issuers"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -69,6 +70,7 @@ type Config struct {
 	Cuts          *Cuts
 	Revocations   *Revocations
 	ReplacesABook bool
+	FirstVersion  versions.Pool
 	Retention     time.Duration
 
 	Proposer *attempts.Proposer
@@ -86,6 +88,7 @@ type Gate struct {
 	rotated       func(role, hash string)
 	retention     time.Duration
 	replacesABook bool
+	firstVersion  versions.Pool
 
 	proposer *attempts.Proposer
 	index    *index.Index
@@ -114,7 +117,7 @@ type Gate struct {
 func New(c Config) (*Gate, error) {
 	g := &Gate{
 		id: c.Proposer.Provider, node: c.Node, secret: c.Secret, own: ownSettings(c), rotated: c.Rotated,
-		retention: c.Retention, replacesABook: c.ReplacesABook, revocations: c.Revocations,
+		retention: c.Retention, replacesABook: c.ReplacesABook, revocations: c.Revocations, firstVersion: c.FirstVersion,
 		proposer: c.Proposer, index: c.Proposer.Index, log: c.Proposer.Log, clock: c.Proposer.Now,
 		book: c.Book, records: records.Store{Book: c.Book}, logs: c.Logs, seals: c.Seals, logger: c.Logger,
 	}

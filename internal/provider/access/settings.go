@@ -167,6 +167,9 @@ func (g *Gate) agree(ctx context.Context) error {
 	g.stated.Store(true)
 	if g.callers.Load().stored == nil && g.seconded(own) {
 		puts, err := g.firstState()
+		if err == nil && g.book.PoolVersion() < g.firstVersion { // Or else a new pool would take its first callers by earlier rules.
+			err = g.book.PassGate(ctx, g.firstVersion)
+		}
 		if err == nil {
 			puts = append(puts, book.Put{Key: settingsKey, Value: own})
 			err = g.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Absent(settingsKey)}, Puts: puts, Urgent: true})
