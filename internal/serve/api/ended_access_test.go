@@ -65,7 +65,7 @@ func (s *stay) logIn(user string) string {
 }
 
 func withLogin(s *stay) string   { return s.logIn("carl") }
-func withBuiltIn(s *stay) string { return s.testNode.Node.Credentials.Operator }
+func withBuiltIn(s *stay) string { return s.Credentials.Operator }
 
 func withIssued(s *stay) string {
 	issued, err := s.owner.IssueCredential(s.Context(), client.CredentialRequest{Operator: "acme"})
@@ -101,7 +101,7 @@ func (s *stay) leaveBehind() map[string]func() bool {
 	require.NoError(s, putWebhook(ctx, c))
 	file(s.T, c, "f", plan(pad(0)))
 	require.NoError(s, errOf(c.Activate(ctx, "f")))
-	read, err := s.Provider.Flight(ctx, caller, "f")
+	read, err := s.Flight(ctx, caller, "f")
 	require.NoError(s, err)
 	underWay := s.GuardPass(caller, s.token, "f")
 	return map[string]func() bool{
@@ -110,7 +110,7 @@ func (s *stay) leaveBehind() map[string]func() bool {
 			return good
 		},
 		"a read that was under way": func() bool {
-			late, err := s.Provider.Flight(ctx, caller, "f")
+			late, err := s.Flight(ctx, caller, "f")
 			require.NoError(s, err)
 			require.NoError(s, underWay.Check(ctx, late, false))
 			return late.Pass != ""
