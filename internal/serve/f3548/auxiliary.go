@@ -18,8 +18,9 @@ import (
 
 type object = map[string]any
 
-func (c *call) answerStatus(st *registry.Status) error {
-	return c.JSON(http.StatusOK, object{"version": st.Version, "status": object{"uss": st.Uss, "availability": st.Availability.String()}})
+func (s *Server) answerStatus(c *call, st *registry.Status) error {
+	shown := s.Registry.ShownTo(c.caller.Provider, c.caller.Subject, st)
+	return c.JSON(http.StatusOK, object{"version": st.Version, "status": object{"uss": st.Uss, "availability": shown.String()}})
 }
 
 func (c *call) uss() (string, error) {
@@ -37,7 +38,7 @@ func (s *Server) getAvailability(ctx context.Context, c *call) error {
 	} else if err := s.fresh(ctx); err != nil {
 		return err
 	}
-	return c.answerStatus(s.Registry.Status(uss))
+	return s.answerStatus(c, s.Registry.Status(uss))
 }
 
 func (s *Server) setAvailability(ctx context.Context, c *call) error {
@@ -60,7 +61,7 @@ func (s *Server) setAvailability(ctx context.Context, c *call) error {
 		if err != nil {
 			return err
 		}
-		return c.answerStatus(result.Status)
+		return s.answerStatus(c, result.Status)
 	}
 	return invalid("availability", "must be Normal, Down or Unknown")
 }

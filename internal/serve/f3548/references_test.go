@@ -118,7 +118,7 @@ func TestDownWaivesTokensAndFreesNothing(t *testing.T) {
 	require.JSONEq(t, `{"version":"","status":{"uss":"one","availability":"Unknown"}}`, two.call(200, http.MethodGet, path, nil).Raw)
 	two.call(400, http.MethodPut, path, object{"availability": "asleep"})
 	two.refused(409, r.intent(spot{eastM: 212}))
-	down := two.call(200, http.MethodPut, path, object{"availability": "down"})
+	down := r.client("alpha", "arbiter", allScopes).call(200, http.MethodPut, path, object{"availability": "down"})
 	two.call(409, http.MethodPut, path, object{"availability": "Normal"})
 	require.Equal(t, "Down", one.search(intents, spot{}).Get("0.uss_availability").String())
 

@@ -36,7 +36,7 @@ func (f *filing) checkKey(s *state, constraints bool) *Result {
 	// A manager that is Down is waived only beside the plan, and never under it:
 	// with plain overlap, the key is all that guards its airspace.
 	down := func(r *Reference) bool {
-		return !r.IsConstraint() && s.availability(r.ManagerName()) == wire.Availability_Down
+		return !r.IsConstraint() && f.machine.availability(s, r.Owner, r.ManagerName()) == wire.Availability_Down
 	}
 	look := func(m *geo.Meter, sky index.Sky) {
 		// Others' keys are matched with its envelope, so a claim on that must hold it off too.

@@ -87,7 +87,7 @@ func (m *Machine) Availability(r *Reference) wire.Availability {
 	if s.statuses.Len() == 0 || r.IsConstraint() {
 		return wire.Availability_Unknown
 	}
-	return s.availability(r.ManagerName())
+	return m.availability(s, r.Owner, r.ManagerName())
 }
 
 // Subscription returns the one with this id, or nil. It may have ended.

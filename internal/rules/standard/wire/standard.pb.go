@@ -1228,7 +1228,9 @@ type Status struct {
 	Availability Availability           `protobuf:"varint,2,opt,name=availability,proto3,enum=airpact.f3548.Availability" json:"availability,omitempty"`
 	Version      string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// provider set it last, and is charged for it.
-	Provider      string `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	Provider string `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	// also_down has the other providers whose last word is Down, from pool version 5.
+	AlsoDown      []string `protobuf:"bytes,5,rep,name=also_down,json=alsoDown,proto3" json:"also_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,13 @@ func (x *Status) GetProvider() string {
 		return x.Provider
 	}
 	return ""
+}
+
+func (x *Status) GetAlsoDown() []string {
+	if x != nil {
+		return x.AlsoDown
+	}
+	return nil
 }
 
 var File_standard_proto protoreflect.FileDescriptor
@@ -1386,12 +1395,13 @@ const file_standard_proto_rawDesc = "" +
 	"\aintents\x18\x05 \x01(\bR\aintents\x12 \n" +
 	"\vconstraints\x18\x06 \x01(\bR\vconstraints\x12\x1a\n" +
 	"\bimplicit\x18\a \x01(\bR\bimplicit\x12-\n" +
-	"\x06extent\x18\b \x01(\v2\x15.airpact.f3548.ExtentR\x06extent\"\x91\x01\n" +
+	"\x06extent\x18\b \x01(\v2\x15.airpact.f3548.ExtentR\x06extent\"\xae\x01\n" +
 	"\x06Status\x12\x10\n" +
 	"\x03uss\x18\x01 \x01(\tR\x03uss\x12?\n" +
 	"\favailability\x18\x02 \x01(\x0e2\x1b.airpact.f3548.AvailabilityR\favailability\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x1a\n" +
-	"\bprovider\x18\x04 \x01(\tR\bprovider*1\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\x12\x1b\n" +
+	"\talso_down\x18\x05 \x03(\tR\balsoDown*1\n" +
 	"\fAvailability\x12\v\n" +
 	"\aUnknown\x10\x00\x12\n" +
 	"\n" +
