@@ -73,7 +73,7 @@ func (l *letter) weight() int64 { return int64(letterNotices + len(l.notices)) }
 
 func newNotifier(s *Server) *notifier {
 	counts := s.newOutcomes("airpact_f3548_notifications_total", "Notifications of native changes to standard subscribers, by outcome.",
-		"delivered", "refused", "failed", "stale", "overflowed", "missed")
+		"delivered", "refused", "failed", "stale", "overflowed", "missed", "undone")
 	return &notifier{Server: s, outboxes: map[string]*outbox{}, managers: map[string]*mailroom{}, outcomes: counts}
 }
 
@@ -217,16 +217,10 @@ func (n *notifier) retire(box *outbox) bool {
 
 // deliver posts one letter, with retries, and returns the outcome to count.
 func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *noticeCache) string {
-	r, k := l.news.Reference(), intent
-	if r.IsConstraint() {
-		k = constraint
-	}
+	r := l.news.Reference()
+	k := kindOf(r)
 	render := func(body []byte) []byte {
-		body = api.AppendID(append(body, `{"`+k.name+`_id":`...), r.ID)
-		if !l.news.Gone {
-			body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
-		}
-		return append(known.appendNotices(append(body, `,"subscriptions":`...), l.notices), '}')
+		return append(known.appendNotices(n.appendNews(body, r, l.news.Gone), l.notices), '}')
 	}
 	to, _ := url.JoinPath(box.to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
@@ -251,6 +245,16 @@ func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *n
 		attempts.Pause(ctx, postPause)
 	}
 	return "failed"
+}
+
+// appendNews appends a notification, up to its list of subscriptions.
+func (n *notifier) appendNews(body []byte, r *registry.Reference, gone bool) []byte {
+	name := kindOf(r).name
+	body = api.AppendID(append(body, `{"`+name+`_id":`...), r.ID)
+	if !gone {
+		body = n.view(nil).appendDetails(append(body, `,"`+name+`":`...), r)
+	}
+	return append(body, `,"subscriptions":`...)
 }
 
 func (n *notifier) post(ctx context.Context, to, manager, scope string, render func([]byte) []byte) (status int, err error) {

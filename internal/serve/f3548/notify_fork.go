@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 
@@ -16,8 +17,11 @@ import (
 
 // showForks leaves a gap in every notification index whenever this node has undone entries, until ctx ends.
 // Any node does so, and for all providers' subscribers, since USSs too have told them of the undone branch.
+// It then tells its own provider's managers what they have lost.
 func (s *Server) showForks(ctx context.Context) {
-	var undone []registry.Counts
+	var undone []registry.Replaced
+	var senders sync.WaitGroup
+	defer senders.Wait()
 	for seen := 0; ctx.Err() == nil; attempts.Pause(ctx, cadence.Near(dutyInterval)) {
 		if replaced, undos := s.Registry.TakeReplaced(), s.Undos(); len(replaced) > 0 && undos != seen {
 			undone, seen = append(undone, replaced...), undos
@@ -27,6 +31,7 @@ func (s *Server) showForks(ctx context.Context) {
 			if !s.skipIndex(ctx) {
 				break
 			} else if last {
+				s.notifier.tellOfLosses(ctx, undone, &senders)
 				undone = nil
 			}
 		}

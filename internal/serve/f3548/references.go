@@ -43,6 +43,13 @@ var (
 	constraint = kind{"constraint", true, maxConstraintKm2, token.ConstraintManagement}
 )
 
+func kindOf(r *registry.Reference) kind {
+	if r.IsConstraint() {
+		return constraint
+	}
+	return intent
+}
+
 type handler = func(context.Context, *call) error
 
 // find returns the reference that the path names, freshly.

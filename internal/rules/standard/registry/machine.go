@@ -94,7 +94,7 @@ func (m *Machine) HasListener() bool { return m.listener.Load() != nil }
 
 // interrupt comes before the state is replaced. It drops the listener, since changes are about to be skipped, or replayed although they are no news.
 func (m *Machine) interrupt() {
-	m.replaced.add(m.state.Load().tally)
+	m.replaced.add(m.state.Load())
 	if listener := m.listener.Swap(nil); listener != nil {
 		(*listener)(News{Interrupted: true})
 	}
@@ -313,6 +313,9 @@ func (o observer) Changed(change index.Change) {
 	switch old := change.Old; {
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {
+			if r.extent.end > o.index.Now() && o.PoolVersion() >= 5 { // It has not run out: its provider's sky has been freed.
+				o.tellOf(s, News{reference: r, Gone: true}, r.extent, r.extent)
+			}
 			o.remove(s, r)
 		}
 	case o.followStray(s, e), s.subscriptions.Len() == 0:

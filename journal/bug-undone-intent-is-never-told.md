@@ -1,0 +1,15 @@
+# A USS was never told of an undone intent
+
+**Found by.** Independent testing of 89deb96.
+
+**How it showed.** An Activated intent was cleared on the losing side of a fork. It then read 404, a rival was cleared into its sky, and its USS was sent nothing.
+
+**Cause.** Only flights were watched. The gap that a fork leaves in notification indices needs a subscription, and the intent's had been undone too.
+
+**Fix.** A node that undoes entries compares its provider's references in the replaced state with those that stand. For each that differs it logs, alerts, and posts what stands to the reference's base URL until it is answered. Answering the standard's writes only once certified would end the loss, but also the API while two providers are down.
+
+The same rule does not cover native restrictions and imports, whose owners have no address to post to. Nor does it outlast a restart. Both need a record in the book before each `majority` answer, as flights have, which was not attempted.
+
+**Cost.** Nothing outside a fork. A USS may hear from several nodes, and of a change that it made itself on the winning side.
+
+**Test.** `TestAManagerIsToldWhatAForkUndid`. What remains is `TestKnownIssueAnUndoneRestrictionIsNotFlagged`.
