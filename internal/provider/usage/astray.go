@@ -60,7 +60,7 @@ func (m *Meter) countOffNominal(ctx context.Context, subject string, id index.ID
 	if inAir && beyondPlan.m2Hours <= sparedM2Hours && beyondPlan.bytes <= sparedBytes {
 		return func() {}, nil
 	}
-	c, err := m.localSubject(subject)
+	c, err := m.LocalSubject(subject)
 	if err != nil {
 		return nil, err
 	}
@@ -81,15 +81,15 @@ func (m *Meter) countOffNominal(ctx context.Context, subject string, id index.ID
 // AdmitFound refuses a suspended subject a new intent that is off nominal. It could otherwise close sky anywhere,
 // however many of its intents the provider cancelled.
 func (m *Meter) AdmitFound(ctx context.Context, subject string) error {
-	c, err := m.localSubject(subject)
+	c, err := m.LocalSubject(subject)
 	if err != nil {
 		return err
 	}
 	return m.RefuseSuspended(ctx, c, index.ID{})
 }
 
-// localSubject returns a subject as the local book has it, which needs no majority.
-func (m *Meter) localSubject(subject string) (access.Caller, error) {
+// LocalSubject returns a subject as the local book has it, which needs no majority.
+func (m *Meter) LocalSubject(subject string) (access.Caller, error) {
 	operator, err := m.operators.LocalOperator(access.SubjectPrefix + subject)
 	return access.Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, err
 }

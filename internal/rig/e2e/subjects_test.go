@@ -93,7 +93,7 @@ func newSubjects(t *testing.T) func(*testing.T) *subject {
 	return func(t *testing.T) *subject {
 		lng++
 		id := uuid.NewString()
-		s := &subject{newStandardUSS(t, n, a.issued), admin, id, a.mint(id, "127.0.0.1", "utm.conformance_monitoring_sa utm.constraint_management"), lng}
+		s := &subject{newStandardUSS(t, n, a.issued), admin, id, a.mint(id, "127.0.0.1", "utm.strategic_coordination utm.conformance_monitoring_sa utm.constraint_management"), lng}
 		s.set(client.OperatorSettings{})
 		return s
 	}
@@ -250,4 +250,27 @@ func TestOffNominalIntentsAreHeldToStoredMiB(t *testing.T) {
 			s.put(200, intents[last], "Contingent", s.disc(swarmDegrees*float64(last), 500, 0))
 		}
 	}
+}
+
+func TestASubjectIsHeldToItsRateAndItsSubscriptions(t *testing.T) {
+	t.Parallel()
+	s := newSubjects(t)(t)
+	s.set(client.OperatorSettings{Limits: client.Limits{Subscriptions: 1}})
+	flying := s.fly(s.disc(0, 100, 0))
+	subscribe := func(want int, path string) string {
+		status, answer := s.call(s.bearer, http.MethodPut, "/dss/v1/subscriptions/"+path,
+			object{"extents": s.disc(0, 100, 0), "uss_base_url": s.URL, "notify_for_operational_intents": true})
+		require.Equal(t, want, status, answer.Raw)
+		return answer.Get("subscription.id").String() + "/" + answer.Get("subscription.version").String()
+	}
+	subscribe(200, subscribe(200, uuid.NewString()))
+	subscribe(403, uuid.NewString())
+
+	s.set(client.OperatorSettings{Limits: client.Limits{RequestsPerSecond: 1}})
+	status := http.StatusOK
+	for tries := 0; status == http.StatusOK && tries < 1000; tries++ {
+		status, _ = s.call(s.bearer, http.MethodGet, "/dss/v1/operational_intent_references/"+flying.id, nil)
+	}
+	require.Equal(t, http.StatusTooManyRequests, status)
+	s.put(200, flying, "Contingent", s.disc(0, 500, 0))
 }

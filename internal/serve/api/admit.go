@@ -65,6 +65,9 @@ func (c *Call) Classify(urgent bool) error {
 	return c.ticket.Classify(Write)
 }
 
+// ClassifyBy has Body call Classify, so that an ordinary write is decoded in its turn. isUrgent runs outside any turn, so it must be cheap.
+func (c *Call) ClassifyBy(isUrgent func(body []byte) bool) { c.isUrgent = isUrgent }
+
 // Costly waits for a turn of the kind that is kept for long work.
 func (c *Call) Costly() error { return c.ticket.WorkLong() }
 

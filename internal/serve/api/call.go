@@ -69,7 +69,9 @@ type Call struct {
 	unconfirmed func(context.Context) error
 	// unclassified is set while the call may or may not be an emergency.
 	unclassified bool
-	bodyRead     bool
+	// isUrgent, if set, settles that by the body, before any work on it.
+	isUrgent func(body []byte) bool
+	bodyRead bool
 	// onBody, if set, is shown the body before the handler is.
 	onBody func([]byte)
 	// lease is set on a Lasting route.
@@ -149,6 +151,11 @@ func (c *Call) Body(use func(body []byte) error) error {
 		return tooLarge
 	}
 	c.bodyRead = true
+	if c.isUrgent != nil {
+		if err := c.Classify(c.isUrgent(body.Bytes())); err != nil {
+			return err
+		}
+	}
 	if err := c.work(body.Len()); err != nil {
 		return err
 	}

@@ -17,9 +17,6 @@ import (
 // decide completes a command as the caller's, and proposes it until it has a
 // final result. Any but Done is an error.
 func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
-	if err := c.Classify(class == replica.Urgent); err != nil {
-		return nil, err
-	}
 	if command.GetPutReference() != nil {
 		defer s.Registry.Index().EndWrite()
 		if err := s.Proposer.BeginWrite(class); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	native "github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -142,6 +143,8 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, prop
 	if err := c.Body(func(lent []byte) error { body = bytes.Clone(lent); return nil }); err != nil {
 		return err
 	}
+	admission.Of(ctx).StepAside() // Its place in the log is at the other node.
+
 	ctx, stop := api.WatchClient(ctx) // The other node must not go on for a client that has gone.
 	defer stop()
 	basis, err := proposer.Rebase(ctx, 0)

@@ -134,11 +134,13 @@ func (s *Server) Run(ctx context.Context) {
 	s.usses.client.CloseIdleConnections()
 }
 
+const intentsPath = "/dss/v1/operational_intent_references"
+
 // flying has the scopes with which intents are read and written.
 var flying = []string{token.StrategicCoordination, token.ConformanceMonitoring}
 
 func (s *Server) routes() map[string]route {
-	const intents, constraints, subscriptions = "/dss/v1/operational_intent_references", "/dss/v1/constraint_references", "/dss/v1/subscriptions"
+	const intents, constraints, subscriptions = intentsPath, "/dss/v1/constraint_references", "/dss/v1/subscriptions"
 	var (
 		managing    = []string{token.ConstraintManagement}
 		constrained = []string{token.ConstraintManagement, token.ConstraintProcessing}
@@ -208,7 +210,7 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if !c.caller.May(r.scopes...) {
 		return refuse(http.StatusForbidden, "the token needs one of the scopes %s", strings.Join(r.scopes, ", "))
 	}
-	if err := c.Enter(admission.Caller{Name: c.caller.Provider + " " + c.caller.Subject}, true); err != nil {
+	if err := s.enter(c); err != nil {
 		return err
 	}
 	if r.class != api.Read && c.caller.Provider != s.Provider {

@@ -87,6 +87,9 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	}
 	c.rare = area.RareWork()
 	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
+	if s.Registry.PoolVersion() >= 5 { // The log counts them, so puts that are under way together cannot pass it.
+		put.Limit = uint32(s.settingsOf(c.caller).Limits.Subscriptions)
+	}
 	command := &wire.Command{Version: c.version(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
 	result, err := s.decide(ctx, c, id, command, replica.Ordinary)
 	if err != nil {

@@ -30,6 +30,8 @@ type state struct {
 	nextLapse int64
 	// subscribed and reported count each provider's subscriptions, and the statuses that it has set.
 	subscribed, reported map[string]int
+	// explicit counts each manager's subscriptions that are not implicit.
+	explicit map[manager]int
 	// wide counts each provider's subscriptions to each wide box.
 	wide map[string]map[geo.Box]int
 
@@ -53,6 +55,8 @@ type lapse struct {
 
 func (a lapse) before(b lapse) bool { return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0 }
 
+type manager struct{ provider, subject string }
+
 type dependent struct{ subscription, intent index.ID }
 
 var noLocks = btree.Options{NoLocks: true}
@@ -60,7 +64,7 @@ var noLocks = btree.Options{NoLocks: true}
 func newState() *state {
 	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
-		strays:    newTable[*stray](),
+		strays: newTable[*stray](), explicit: map[manager]int{},
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {

@@ -93,6 +93,12 @@ func (sub *Subscription) isWide() bool { return sub != nil && !sub.extent().box.
 
 func (s *state) countSubscription(sub *Subscription, sign int) {
 	s.subscribed[sub.Provider] += sign
+	if of := (manager{sub.Provider, sub.Manager}); !sub.Implicit {
+		s.explicit[of] += sign
+		if s.explicit[of] == 0 {
+			delete(s.explicit, of)
+		}
+	}
 	if !sub.isWide() {
 		return
 	}
@@ -113,6 +119,17 @@ func (c *command) checkWidth(s *state, old, sub *Subscription, limit int) *Resul
 		return nil
 	}
 	return refuse(Forbidden, "%s may subscribe to %d different areas over %d km across: delete some, or let intents share one", c.party, maxWide, wideM/1000)
+}
+
+// checkLimit refuses a manager one more explicit subscription than its provider allows. old may be nil.
+func (c *command) checkLimit(s *state, old *Subscription, limit int) *Result {
+	switch {
+	case limit == 0, c.version() < 5:
+	case old != nil && !old.Implicit:
+	case s.explicit[manager{c.party, c.Manager}] >= limit:
+		return refuse(Forbidden, "this would pass the subject's limit subscriptions, which is %d: delete some, or have the provider raise it", limit)
+	}
+	return nil
 }
 
 func tooManySubscriptions(provider string) *Result {
@@ -158,7 +175,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return refusal
 		}
 		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})
-		if refusal := cmp.Or(c.checkDependents(s, old, sub, now), c.checkWidth(s, old, sub, maxWide)); refusal != nil {
+		if refusal := cmp.Or(c.checkDependents(s, old, sub, now), c.checkWidth(s, old, sub, maxWide), c.checkLimit(s, old, int(put.Limit))); refusal != nil {
 			return refusal
 		}
 		s.replaceSubscription(old, sub)

@@ -649,10 +649,12 @@ type PutSubscription struct {
 	// area has geo.Always and geo.Forever for times that were left out.
 	Area []byte `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
 	// now is the proposer's time, which is the start if there is no other.
-	Now           int64  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	Url           string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	Intents       bool   `protobuf:"varint,4,opt,name=intents,proto3" json:"intents,omitempty"`
-	Constraints   bool   `protobuf:"varint,5,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	Now         int64  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	Url         string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	Intents     bool   `protobuf:"varint,4,opt,name=intents,proto3" json:"intents,omitempty"`
+	Constraints bool   `protobuf:"varint,5,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	// limit, if not 0, is how many explicit subscriptions its provider lets the manager have. It counts from pool version 5.
+	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *PutSubscription) GetConstraints() bool {
 		return x.Constraints
 	}
 	return false
+}
+
+func (x *PutSubscription) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 type DeleteSubscription struct {
@@ -1351,13 +1360,14 @@ const file_standard_proto_rawDesc = "" +
 	"constraint\x18\x01 \x01(\bR\n" +
 	"constraint\x12\x1f\n" +
 	"\vby_provider\x18\x02 \x01(\bR\n" +
-	"byProvider\"\x85\x01\n" +
+	"byProvider\"\x9b\x01\n" +
 	"\x0fPutSubscription\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\fR\x04area\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x18\n" +
 	"\aintents\x18\x04 \x01(\bR\aintents\x12 \n" +
-	"\vconstraints\x18\x05 \x01(\bR\vconstraints\"\x14\n" +
+	"\vconstraints\x18\x05 \x01(\bR\vconstraints\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x14\n" +
 	"\x12DeleteSubscription\"d\n" +
 	"\x0fSetAvailability\x12\x10\n" +
 	"\x03uss\x18\x01 \x01(\tR\x03uss\x12?\n" +
