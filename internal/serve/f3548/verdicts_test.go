@@ -45,10 +45,10 @@ func (r *rig) amend(edit func(*charter.Charter)) {
 	pact := r.nodes["alpha"].machine.Index().Charter()
 	a := pact.Propose()
 	edit(a.Charter)
-	for _, id := range providers {
-		a.Sign(id, providertest.Key(id))
+	for _, p := range pact.Providers {
+		a.Sign(p.ID, providertest.Key(p.ID))
 	}
-	v := r.native(func(uint64) index.Command { return &index.Amend{Amendment: a, JudgedOn: pact.Version} })
+	v := r.apply("alpha", index.Encode(&index.Amend{Amendment: a, JudgedOn: pact.Version})).(*index.Verdict)
 	require.Equal(r, index.Done, v.Outcome, v.Reason)
 }
 
