@@ -154,7 +154,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	s := &wire.Status{
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
 		Term: c.writer.heldTerm, Held: c.reported().Wire(), Commit: c.committed().Wire(), Certified: c.certified,
-		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.election.ledFor(p), Served: c.reads.served(),
+		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.election.ledFor(p), Served: c.seating.serves(),
 		LeaderIsSlow: c.election.slowness.complains && c.election.slowness.term == c.election.proof.GetTerm(), Leaving: c.seating.leaving,
 		Ask: c.reads.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index, FreshSpared: p.delegate.spared,

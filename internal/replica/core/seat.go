@@ -41,6 +41,7 @@ type seating struct {
 	farewell farewell
 	vacancy  vacancy
 	tenures  tenures
+	lateness lateness
 	giving   giving
 	notices  notices
 	genesis  bool // the disk held a genesis record at this start
@@ -71,6 +72,7 @@ func (st *seating) start(boot Boot) {
 }
 
 func (st *seating) beat() {
+	st.beatLateness()
 	st.beatRelief()
 	st.beatFarewell()
 	st.beatSeat()
