@@ -54,7 +54,7 @@ func (n *node) identify() (err error) {
 }
 
 func (n *node) openMesh() error {
-	notice, err := n.readSuccession()
+	given, err := n.readSuccession()
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (n *node) openMesh() error {
 	if err != nil {
 		return err
 	}
-	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notice: notice})
+	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notices: given})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -30,10 +30,9 @@ import (
 )
 
 const (
-	noticeFile    = "succession-notice.json" // in the successor's nodes
-	succeededFile = "succeeded.json"         // in an old node: the providers that gave it notice
-	dismissedFile = "dismissed-notice.json"  // a succeededFile that an administrator has renamed
-	outlivedFile  = "outlived-notices.json"  // the notices after which the pool went on
+	succeededFile = "succeeded.json"        // in an old node: the providers that gave it notice
+	dismissedFile = "dismissed-notice.json" // a succeededFile that an administrator has renamed
+	outlivedFile  = "outlived-notices.json" // the notices after which the pool went on
 
 	// A pool returns if it runs again after longOutage, or after a shortOutage in which this node started.
 	// One rival's notice counts for returnLasts after that.
@@ -42,10 +41,15 @@ const (
 
 func noticeText(pool string) []byte { return []byte("airpact succession 1\n" + pool) }
 
-// WriteSuccession gives a node's folder the notice, and last of all the successor's charter.
-func WriteSuccession(dir string, successor *charter.Charter, oldProviderKey ed25519.PrivateKey) error {
+// WriteSuccession gives a node's folder and its provider's the notice, and the node last of all the successor's charter.
+func WriteSuccession(dir, providerDir string, successor *charter.Charter, oldProviderKey ed25519.PrivateKey) error {
+	given, err := readNotices(providerDir, dir)
+	if err != nil {
+		return err
+	}
+	given = given.with(ed25519.Sign(oldProviderKey, noticeText(successor.Pool)))
 	if err := errors.Join(
-		WriteJSON(within(dir, noticeFile), ed25519.Sign(oldProviderKey, noticeText(successor.Pool))),
+		given.write(providerDir), given.write(dir),
 		WriteJSON(within(dir, standingFile), charter.Standing{Certified: successor.Version}),
 		os.RemoveAll(within(dir, succeededFile)), os.RemoveAll(within(dir, dismissedFile)), os.RemoveAll(within(dir, changesDir)),
 	); err != nil {
@@ -59,8 +63,8 @@ func errSucceeded(by []string) error {
 		"see 'A lost majority' in docs/recovery.md", strings.Join(by, " and "))
 }
 
-// readSuccession returns the notice that this node shows, if any, or an error if it has been given notice.
-func (n *node) readSuccession() (notice []byte, err error) {
+// readSuccession returns the notices that this node shows, or an error if it has been given notice.
+func (n *node) readSuccession() (notices, error) {
 	n.succession = &succession{own: n.config.Provider, now: n.now, started: n.now(), reached: make(chan struct{}), unsaved: make(chan struct{}, 1)}
 	_ = ReadJSON(n.path(outlivedFile), &n.succession.outlived) // Without it, the node is only more ready to stop.
 	if err := ReadJSON(n.path(dismissedFile), &n.succession.dismissed); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -70,10 +74,7 @@ func (n *node) readSuccession() (notice []byte, err error) {
 	if err := ReadJSON(n.path(succeededFile), &by); !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.Join(errSucceeded(by), err)
 	}
-	if err := ReadJSON(n.path(noticeFile), &notice); !errors.Is(err, os.ErrNotExist) {
-		return notice, err
-	}
-	return nil, nil
+	return readNotices(n.options.Dir)
 }
 
 // heedNotices returns the task that judges notices. saved is the charter with which the node
@@ -97,7 +98,9 @@ func (n *node) heedNotices(saved *charter.Charter) func(context.Context) {
 				if c.Version < saved.Version {
 					c = saved
 				}
-				if p := c.Provider(notice.Provider); p != nil && ed25519.Verify(p.Key, noticeText(c.Pool), notice.Text) && s.hear(p.ID, notice.Text) {
+				if p := c.Provider(notice.Provider); p != nil && slices.ContainsFunc(notice.Texts, func(text []byte) bool {
+					return ed25519.Verify(p.Key, noticeText(c.Pool), text) && s.hear(p.ID, text)
+				}) {
 					n.log.Error("a provider has left this pool for a successor", "provider", p.ID)
 				}
 			}

@@ -358,10 +358,21 @@ func (m *Member) makeNodeFolder(place Place, entryFile string) (entry charter.No
 	if err == nil {
 		entry, err = m.addNode(place)
 	}
+	if err == nil {
+		err = node.CopyNotices(dir, m.folders()...)
+	}
 	if err != nil {
 		return entry, err
 	}
 	return entry, node.WriteJSON(entryFile, entry)
+}
+
+// folders lists the nodes' folders, which may be elsewhere by now, and then the provider's own.
+func (m *Member) folders() (dirs []string) {
+	for _, n := range m.Nodes {
+		dirs = append(dirs, m.NodeDir(n.Name))
+	}
+	return append(dirs, m.Dir)
 }
 
 // RetireNode takes a node out of the charter, and leaves its folder. It first marks the node as

@@ -153,7 +153,7 @@ func (p *Plan) seed(dir string) error {
 	if err := host.Seed(vfs.Default, log, p.head, write); err != nil {
 		return err
 	}
-	return node.WriteSuccession(dir, p.New, p.oldKey)
+	return node.WriteSuccession(dir, p.member.Dir, p.New, p.oldKey)
 }
 
 // keepHistory lists a node's unsigned pages for the successor's snapshot, and adds those that the node had yet to cut.

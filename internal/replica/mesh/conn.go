@@ -39,12 +39,13 @@ var (
 
 // Certificate wraps a node key for TLS. Peers look at nothing in it but the key, any notice,
 // and the port on which the node listens, which is left out here.
-func Certificate(key ed25519.PrivateKey, notice ...byte) (tls.Certificate, error) {
-	return newCertificate(key, notice, nil)
+func Certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+	return newCertificate(key, nil, nil)
 }
 
-func newCertificate(key ed25519.PrivateKey, notice []byte, listening net.Addr) (tls.Certificate, error) {
-	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC), SubjectKeyId: notice}
+func newCertificate(key ed25519.PrivateKey, notices [][]byte, listening net.Addr) (tls.Certificate, error) {
+	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	showNotices(template, notices)
 	if addr, ok := listening.(*net.TCPAddr); ok {
 		template.Subject.SerialNumber = strconv.Itoa(addr.Port)
 	}
@@ -56,7 +57,7 @@ func newCertificate(key ed25519.PrivateKey, notice []byte, listening net.Addr) (
 }
 
 // tlsConfig serves either end of a connection with a peer whose key passes trusts.
-func (m *Mesh) tlsConfig(trusts func(key ed25519.PublicKey, notice []byte) bool) *tls.Config {
+func (m *Mesh) tlsConfig(trusts func(key ed25519.PublicKey, notices [][]byte) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{m.certificate},
@@ -70,7 +71,7 @@ func (m *Mesh) tlsConfig(trusts func(key ed25519.PublicKey, notice []byte) bool)
 				return fmt.Errorf("the peer does not speak %s", Protocol)
 			}
 			shown := state.PeerCertificates[0]
-			if key, ok := shown.PublicKey.(ed25519.PublicKey); !ok || !trusts(key, shown.SubjectKeyId) {
+			if key, ok := shown.PublicKey.(ed25519.PublicKey); !ok || !trusts(key, noticesIn(shown)) {
 				return errUnknownKey
 			}
 			return nil
@@ -139,9 +140,9 @@ func (l *link) dial(ctx context.Context, addr string, trusts func(*link, ed25519
 		}
 	}
 	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
-	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey, notice []byte) bool {
-		if len(notice) > 0 && !l.pins(key) {
-			l.passOn(notice)
+	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey, notices [][]byte) bool {
+		if !l.pins(key) {
+			l.passOn(notices)
 		}
 		return trusts(l, key)
 	}))

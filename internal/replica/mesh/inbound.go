@@ -69,7 +69,7 @@ func (m *Mesh) accept() {
 // greet learns who dialled and why. On failure it closes socket and returns nil.
 func (m *Mesh) greet(ctx context.Context, socket net.Conn) (from *link, c *conn, purpose byte) {
 	keep := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	secure := tls.Server(rawtcp.New(socket), m.tlsConfig(func(key ed25519.PublicKey, _ []byte) bool {
+	secure := tls.Server(rawtcp.New(socket), m.tlsConfig(func(key ed25519.PublicKey, _ [][]byte) bool {
 		for _, l := range *m.links.Load() {
 			if key.Equal(l.peer.Key) {
 				from = l

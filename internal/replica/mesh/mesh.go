@@ -70,7 +70,7 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Listener net.Listener // plain TCP; the mesh closes it
 	Logger   *slog.Logger // nil discards
-	Notice   []byte       // shown to whoever dials; may be nil
+	Notices  [][]byte     // shown to whoever dials, oldest first; each is an Ed25519 signature
 }
 
 // Mesh is one node's set of connections to its peers.
@@ -95,7 +95,7 @@ type Mesh struct {
 
 // New starts a mesh that has no peers until SetPeers names them.
 func New(config Config) (*Mesh, error) {
-	certificate, err := newCertificate(config.Key, config.Notice, config.Listener.Addr())
+	certificate, err := newCertificate(config.Key, config.Notices, config.Listener.Addr())
 	if err != nil {
 		return nil, err
 	}

@@ -155,7 +155,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 	a, b := pair(t, "a-1", "b-1")
-	config := a.tlsConfig(func(ed25519.PublicKey, []byte) bool { return true })
+	config := a.tlsConfig(func(ed25519.PublicKey, [][]byte) bool { return true })
 	config.NextProtos = []string{"airpact/999"}
 	_, err := tls.Dial("tcp", b.peer.Addr, config)
 	require.ErrorContains(t, err, "no application protocol")

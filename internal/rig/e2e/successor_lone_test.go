@@ -86,3 +86,50 @@ func TestAPoolThatRanOnWithoutALeaverSurvivesARestart(t *testing.T) {
 	file(t, clients["corvid"], 2)
 	file(t, clients["halden"], 3)
 }
+
+func TestANodeThatIsAddedToASuccessorHasItsNotices(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p, _ := leftByALoneSurvivor(t)
+	sky := filepath.Join(p.Dir, "skyledger")
+	want, err := os.ReadFile(filepath.Join(p.Node("skyledger-1").Dir, "succession-notice.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(p.Node("skyledger-1").Dir, "succession-notice.json"))) // as if that folder were on another machine
+	airpact(t, "charter", "add-node", "--dir", sky, newPlace(t, "skyledger-2"))
+	got, err := os.ReadFile(filepath.Join(sky, "skyledger-2", "succession-notice.json"))
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}
+
+func TestASecondSuccessorStillStopsTheFirstPool(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1})
+	clients, sky := operators(t, p.Describe()), filepath.Join(p.Dir, "skyledger")
+	for i, survivors := range [][]string{{"skyledger", "corvid"}, {"skyledger"}} {
+		file(t, clients["skyledger"], i)
+		for _, n := range p.Nodes {
+			n.Kill()
+		}
+		foundSuccessor(t, []string{sky, filepath.Join(p.Dir, "corvid")}[:len(survivors)]...)
+		for _, id := range survivors {
+			boot(t, p.NodesOf(id)...)
+		}
+	}
+	file(t, clients["skyledger"], 2)
+	time.Sleep(4 * time.Second) // A shorter outage would not count.
+
+	// Once one has stopped, the other two are no majority.
+	old := []*pool.Node{p.Node("halden-1"), p.Node("tessel-1"), p.Node("meridian-1")}
+	boot(t, old...)
+	stopped := old[0]
+	select {
+	case <-old[0].Exited():
+	case <-old[1].Exited():
+		stopped = old[1]
+	case <-old[2].Exited():
+		stopped = old[2]
+	case <-time.After(patience):
+	}
+	require.Contains(t, stopped.LastWords(), "left for a successor by skyledger")
+}
