@@ -27,10 +27,48 @@ type Step struct {
 	Follows string `json:"follows,omitempty"`
 	// Unsure says that it was written before it was certified. It counts only if the flight's later steps lead back to it.
 	Unsure bool `json:"unsure,omitzero"`
+	// Cuts, from pool version 5, stands in for the plan of a step that gives back.
+	Cuts Cuts `json:"cuts,omitempty"`
 	// Lifted says that its Flag has gone. Such a step is not shown.
 	Lifted bool      `json:"lifted,omitzero"`
 	Flight index.ID  `json:"-"`
 	Plan   *geo.Plan `json:"-"`
+}
+
+// Cuts says what a plan's volumes have lost, in order.
+type Cuts []Cut
+
+// Cut says that so many Volumes in a row start Later and end Sooner, in microseconds.
+type Cut struct {
+	Volumes int   `json:"volumes"`
+	Later   int64 `json:"later,omitzero"`
+	Sooner  int64 `json:"sooner,omitzero"`
+}
+
+// CutsBetween takes two plans that differ only in their volumes' times.
+func CutsBetween(was, is *geo.Plan) (cuts Cuts) {
+	for i := range was.Len() {
+		wasStart, wasEnd := was.Times(i)
+		start, end := is.Times(i)
+		cut := Cut{1, start - wasStart, wasEnd - end}
+		if last := len(cuts) - 1; last >= 0 && cuts[last].Later == cut.Later && cuts[last].Sooner == cut.Sooner {
+			cuts[last].Volumes++
+		} else {
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts
+}
+
+// Shorten makes the cuts in a plan's volumes.
+func (c Cuts) Shorten(volumes []geo.Volume) {
+	for _, cut := range c {
+		n := min(cut.Volumes, len(volumes))
+		for i := range volumes[:n] {
+			volumes[i].Start, volumes[i].End = volumes[i].Start+cut.Later, volumes[i].End-cut.Sooner
+		}
+		volumes = volumes[n:]
+	}
 }
 
 // Mark tells a change from one of another lineage that has the same cursor.

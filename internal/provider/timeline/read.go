@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +55,11 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 	if err := k.flights.NoteFlags(ctx, e.ID); err != nil {
 		return nil, err
 	}
-	steps, more, err := k.stepsAfter(ctx, e.ID, string(after))
+	found, more, err := k.stepsAfter(ctx, e.ID, string(after))
+	if err != nil {
+		return nil, err
+	}
+	steps, err := k.fillPlans(e.ID, found)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +72,7 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 		if s.Flag == nil && s.Cursor > e.Cursor { // It was undone, or has been taken since the flight was read.
 			continue
 		}
-		if s.Unsure && (s.Cursor == last || !standing[link{s.Cursor, records.Mark(s.Step)}]) {
+		if s.Unsure && (s.Cursor == last || !standing[linkTo(s)]) {
 			continue
 		}
 		shown := s.Step
@@ -91,7 +96,7 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 			out.Steps = append(out.Steps, shown)
 		}
 	}
-	if more {
+	if more || len(steps) < len(found) {
 		out.Next = strconv.FormatUint(last, 10) + "." + hex.EncodeToString([]byte(steps[len(steps)-1].Place()))
 	} else if last < e.Cursor {
 		out.Steps = append(out.Steps, StepTo(e, "unrecorded"))
@@ -105,26 +110,41 @@ type link struct {
 	version string
 }
 
+func linkTo(s *records.Step) link { return link{s.Cursor, records.Mark(s.Step)} }
+
+// eachChange visits a flight's steps up to a cursor, but for those of flags: first those that are held, and then those in the book.
+func (k *Keeper) eachChange(flight index.ID, through uint64, visit func(*records.Step)) error {
+	for _, h := range k.steps.matching(func(h *heldStep) bool { return h.entry.ID == flight && h.flag == nil }) {
+		if h.cursor() <= through {
+			visit(h.record())
+		}
+	}
+	err := k.records.Steps(flight, "", func(s *records.Step) bool {
+		if s.Flag == nil && s.Cursor <= through {
+			visit(s)
+		}
+		return s.Cursor <= through
+	})
+	if err != nil {
+		return fail.Unavailable(fail.TheBook, err)
+	}
+	return nil
+}
+
 // standingSteps returns the changes that are known to have led to e, if any step of a page is unsure.
 func (k *Keeper) standingSteps(e *index.Entry, page []*records.Step) (map[link]bool, error) {
 	if !slices.ContainsFunc(page, func(s *records.Step) bool { return s.Unsure }) {
 		return map[link]bool{}, nil
 	}
 	before, sure := map[link]link{}, []link{{e.Cursor, records.Mark(StepTo(e, ""))}}
-	note := func(s *records.Step) bool {
-		if at := (link{s.Cursor, records.Mark(s.Step)}); s.Flag == nil {
-			before[at] = link{s.After, s.Follows}
-			if !s.Unsure {
-				sure = append(sure, at)
-			}
+	err := k.eachChange(e.ID, math.MaxUint64, func(s *records.Step) {
+		before[linkTo(s)] = link{s.After, s.Follows}
+		if !s.Unsure {
+			sure = append(sure, linkTo(s))
 		}
-		return true
-	}
-	for _, h := range k.steps.matching(func(h *heldStep) bool { return h.entry.ID == e.ID }) {
-		note(h.record())
-	}
-	if err := k.records.Steps(e.ID, "", note); err != nil {
-		return nil, fail.Unavailable(fail.TheBook, err)
+	})
+	if err != nil {
+		return nil, err
 	}
 	standing := map[link]bool{}
 	for _, at := range sure {
@@ -133,6 +153,15 @@ func (k *Keeper) standingSteps(e *index.Entry, page []*records.Step) (map[link]b
 		}
 	}
 	return standing, nil
+}
+
+// shownBytes is how much of a page a step takes.
+func shownBytes(s *records.Step) int {
+	size := records.PageBytes / records.PageSize
+	if s.Plan != nil {
+		size += textPerByte * s.Plan.SizeBytes()
+	}
+	return size
 }
 
 // stepsAfter returns a page of steps in order. It looks at those that are held
@@ -152,10 +181,7 @@ func (k *Keeper) stepsAfter(ctx context.Context, flight index.ID, after string) 
 	}
 	size := 0
 	full := func(s *records.Step) bool {
-		size += records.PageBytes / records.PageSize
-		if s.Plan != nil {
-			size += textPerByte * s.Plan.SizeBytes()
-		}
+		size += shownBytes(s)
 		return size >= records.PageBytes
 	}
 	inBook := func(s *records.Step) bool {

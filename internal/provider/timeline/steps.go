@@ -24,7 +24,7 @@ const (
 	unsureAfter = second
 	// leaderTurns is for how many intervals a node leaves a step to the book's leader.
 	leaderTurns = 20
-	// heldStepBytes bounds the steps that wait for the book. Past it, the oldest are dropped.
+	// heldStepBytes bounds the steps that wait for the book. Past it, some are dropped: see room.go.
 	heldStepBytes = 32 << 20
 	// stepBatchBytes bounds one transaction, so that clearances never wait long behind it.
 	stepBatchBytes = 64 << 10
@@ -42,6 +42,8 @@ type heldStep struct {
 	// at is its date, and atLatest is later if that was in doubt.
 	at, atLatest int64
 	lateness
+	// cuts is set if the step gives back, and is to be saved without its plan. Its entries then have no plans.
+	cuts records.Cuts
 	// sure is set once it is certified.
 	sure atomic.Bool
 	// turns is how often stepSaver has found it due.
@@ -52,7 +54,7 @@ func (h *heldStep) size() int {
 	if h.setsPlan() {
 		return 256 + h.entry.Plan.SizeBytes()
 	}
-	return 256
+	return 256 + 24*len(h.cuts)
 }
 
 // cursor is that of the last change on which the step rests.
@@ -75,7 +77,7 @@ func (h *heldStep) event() string {
 		return "flagged"
 	case old == nil:
 		return "filed"
-	case h.setsPlan():
+	case h.setsPlan(), h.cuts != nil:
 		return "changed"
 	case e.State == index.Activated && old.State > index.Activated:
 		return "recovered"
@@ -89,7 +91,7 @@ func (h *heldStep) event() string {
 
 func (h *heldStep) record() *records.Step {
 	e := h.entry
-	s := &records.Step{Step: StepTo(e, h.event()), Cursor: h.cursor(), Lifted: h.lifted > 0, Flight: e.ID}
+	s := &records.Step{Step: StepTo(e, h.event()), Cursor: h.cursor(), Lifted: h.lifted > 0, Cuts: h.cuts, Flight: e.ID}
 	s.At = time.UnixMicro(h.at).UTC()
 	if latest := h.latest(); latest > h.at {
 		s.AtLatest = time.UnixMicro(latest).UTC()
@@ -118,6 +120,12 @@ type Steps struct {
 	index    *index.Index
 	// latest, once the provider has started, returns the latest time that it can be.
 	latest atomic.Pointer[func() int64]
+	// mayCut says that the book's version has steps with cuts.
+	mayCut atomic.Bool
+	// Every change after this cursor, and after this entry of the log, has been noted.
+	afterCursor, afterSeq atomic.Uint64
+	// full gets a value when more than heldStepBytes are held.
+	full chan struct{}
 
 	mu    sync.Mutex
 	held  []*heldStep
@@ -128,7 +136,7 @@ type Steps struct {
 
 // NoteSteps starts to follow an index, for New.
 func NoteSteps(x *index.Index, provider string) *Steps {
-	s := &Steps{provider: provider, index: x}
+	s := &Steps{provider: provider, index: x, full: make(chan struct{}, 1)}
 	x.Observe(s)
 	return s
 }
@@ -144,12 +152,16 @@ func (s *Steps) Changed(c index.Change) {
 	s.dates.note(c.Cursor, at)
 	s.mu.Unlock()
 	if records.IsFlightOf(s.provider, e) {
-		s.add(&heldStep{old: c.Old, entry: e, at: at, atLatest: atLatest})
+		h := &heldStep{old: c.Old, entry: e, at: at, atLatest: atLatest}
+		s.keepOnlyCuts(h)
+		s.add(h)
 	}
 }
 
 // Reset implements index.Observer.
-func (s *Steps) Reset(index.Position) {
+func (s *Steps) Reset(to index.Position) {
+	s.afterCursor.Store(to.Cursor)
+	s.afterSeq.Store(s.index.Seq())
 	s.drop(func(h *heldStep) bool { return !h.sure.Load() })
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -165,10 +177,7 @@ func (s *Steps) add(h *heldStep) {
 		s.noteLateness(h)
 	}
 	s.held, s.bytes = append(s.held, h), s.bytes+h.size()
-	for s.bytes > heldStepBytes {
-		s.bytes -= s.held[0].size()
-		s.held[0], s.held = nil, s.held[1:]
-	}
+	s.askForRoom()
 	s.late = s.late[max(0, len(s.late)-len(s.held)):]
 }
 
@@ -246,7 +255,7 @@ func (s *Steps) matching(wanted func(*heldStep) bool) (found []*heldStep) {
 	return found
 }
 
-// Unsaved returns the changes of flights that the book may lack, for a restore.
+// Unsaved returns the changes of flights that the book may lack, for a restore. Only a closed flight is sure to have its plan.
 func (s *Steps) Unsaved() (changes []backup.Change) {
 	for _, h := range s.matching(func(h *heldStep) bool { return h.flag == nil }) {
 		changes = append(changes, backup.Change{Entry: h.entry, Filed: h.old == nil})

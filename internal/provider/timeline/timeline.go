@@ -58,6 +58,7 @@ func New(steps *Steps, flights Flights, proposer *attempts.Proposer, b *book.Boo
 // Start writes steps to the book until ctx ends.
 func (k *Keeper) Start(ctx context.Context, duties *attempts.Duties) {
 	duties.Every(ctx, timelineInterval, k.stepSaver(ctx))
+	duties.Go(func() { k.keepRoom(ctx) })
 }
 
 // dueSteps returns the held steps that are certified, and the changes that have waited long enough for that.
@@ -79,6 +80,7 @@ func (k *Keeper) stepSaver(ctx context.Context) func() {
 	k.steps.latest.Store(new(k.proposer.Latest))
 	upToDate := false // The last turn wrote all that was due.
 	return func() {
+		k.steps.mayCut.Store(k.book.PoolVersion() >= cutsVersion)
 		now, leads := k.index.Now(), k.book.IsLeader()
 		due := k.dueSteps()
 		missed := func(h *heldStep) bool { return h.turns >= leaderTurns }

@@ -1,0 +1,118 @@
+package timeline_test
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// survey is a plan of so many circles, each for its own leg and the next.
+func (w world) survey(from time.Duration, volumes int) *geo.Plan {
+	lngs := make([]float64, volumes)
+	for i := range lngs {
+		lngs[i] = 0.01 + 0.002*float64(i%2)
+	}
+	circles := w.plan(from, leg, lngs...).Volumes()
+	for i := range circles {
+		circles[i].End += leg.Microseconds()
+	}
+	plan, err := geo.NewPlan(circles)
+	require.NoError(w, err)
+	return plan
+}
+
+func (w world) stepsOf(n *node, flight string) (steps []client.Step) {
+	for page := (&client.Timeline{}); page.Steps == nil || page.Next != ""; {
+		var err error
+		page, err = n.Timeline(w.ctx(), operator, flight, page.Next)
+		require.NoError(w, err)
+		steps = append(steps, page.Steps...)
+	}
+	return steps
+}
+
+func TestWhoeverFillsTheRoomForStepsIsTheOneToLoseThem(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, surveyor := w.Node("alpha-1"), provider.Caller{Operator: "surveyor"}
+		a.BookLog.Intercept(func(txn []byte) providertest.Fate {
+			if bytes.Contains(txn, []byte(`"cursor"`)) { // Some steps.
+				return providertest.GiveUp
+			}
+			return providertest.Deliver
+		})
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		for i, filed := 0, 0; filed < 40<<20; i++ {
+			r := &provider.Request{Plan: w.survey(time.Hour+time.Duration(i)*time.Second, 2000)}
+			if i > 0 {
+				r.IfMatch = "*"
+			}
+			w.file(a, surveyor, "survey", r)
+			filed += r.Plan.SizeBytes()
+			w.wait(50 * time.Millisecond)
+		}
+		a.BookLog.Intercept(nil)
+		w.wait(30 * time.Second)
+
+		steps := w.stepsOf(a, "f")
+		require.Len(w, steps, 2)
+		require.Equal(w, []string{"filed", "activated"}, []string{steps[0].Event, steps[1].Event})
+		own, err := a.Timeline(w.ctx(), surveyor, "survey", "")
+		require.NoError(w, err)
+		require.Equal(w, "unrecorded", own.Steps[0].Event)
+	})
+}
+
+func (w world) stepBytes(n *node) (size int) {
+	require.NoError(w, n.Book.Scan(book.Prefix(records.StepPrefix), func(_ string, value []byte) bool { size += len(value); return true }))
+	return size
+}
+
+func TestAStepThatGivesBackKeepsOnlyItsCutsAndShowsItsPlan(t *testing.T) {
+	const reports = 30
+	for _, version := range []versions.Pool{4, 5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			inPool(t, twoNodes, func(w world) {
+				a, plan := w.Node("alpha-1"), w.survey(0, 2000)
+				if version == 5 {
+					require.NoError(w, a.Book.PassGate(w.ctx(), version))
+				}
+				require.Equal(w, version, a.Book.PoolVersion())
+				w.launch(a, plan)
+				w.wait(time.Second)
+				whole, plans := w.stepBytes(a), [][]client.Volume{}
+				for i := 1; i <= reports; i++ {
+					w.until(time.Duration(i)*leg + time.Second)
+					v := plan.Volume(i)
+					at := provider.Position{Point: v.Center, AltitudeM: 120, Time: time.Now().UnixMicro()}
+					tracked, err := a.GiveBack(w.ctx(), operator, "f", at, 0)
+					require.NoError(w, err)
+					plans = append(plans, receipt.VolumesOf(tracked.Entry.Plan))
+				}
+				requireShown := func() {
+					steps := w.stepsOf(w.Node("alpha-2"), "f")[2:]
+					require.Len(w, steps, reports)
+					for i, step := range steps {
+						require.True(w, reflect.DeepEqual(plans[i], step.Volumes), "step %d", i)
+					}
+				}
+				requireShown() // The last step is still held.
+				w.wait(time.Second)
+				requireShown()
+				require.Equal(w, version == 4, w.stepBytes(a)-whole > reports*1000, "only version 4 keeps each plan whole")
+			})
+		})
+	}
+}
