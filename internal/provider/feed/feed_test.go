@@ -418,3 +418,25 @@ func TestACrowdIsWokenEvenlyAndOnceInARound(t *testing.T) {
 	}
 	require.Equal(t, len(crowd), woken())
 }
+
+func TestABurstOfLargePlansFarAwayCostsNoReaderAResync(t *testing.T) {
+	const leastBytes = 1 << 20
+	r := newRig(t, leastBytes)
+	r.subscribe("ann", "hub", 0, 0)
+	reader := r.open(nil)
+	zone := geo.Volume{Center: geo.LngLat{Lng: 100}, RadiusM: 100, CeilingM: 100, Start: 1, End: 2}
+	plan, err := geo.NewPlan(slices.Repeat([]geo.Volume{zone}, 100))
+	require.NoError(t, err)
+	for range 2 * leastBytes / plan.SizeBytes() {
+		r.cursor++
+		r.Changed(index.Change{Position: r.position(), Old: &index.Entry{Plan: plan}})
+	}
+	r.move(1, 0)
+	require.Equal(t, []string{fmt.Sprintf("put %d [hub]", r.cursor)}, r.read(reader, all))
+
+	for range keptSeconds + 1 {
+		r.ring.Load().fit(0)
+	}
+	r.move(1, 0)
+	require.LessOrEqual(t, r.Stats().RingBytes, int64(leastBytes), "the room is given back")
+}

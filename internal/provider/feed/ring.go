@@ -99,6 +99,10 @@ type ring struct {
 	slots           [ringSlots]atomic.Pointer[record]
 	leastBytes      int64
 	bytes, maxBytes atomic.Int64
+	// unusual is how far changes have passed usualBytes since the last fit. Only fit uses
+	// pastUnusual, which has the same for each second before, the latest first.
+	unusual     atomic.Int64
+	pastUnusual [keptSeconds]int64
 	// start is where the ring began, and head is its latest change.
 	start index.Position
 	head  atomic.Pointer[index.Position]
@@ -114,9 +118,21 @@ func newRing(start index.Position, leastBytes int64) *ring {
 }
 
 // fit sizes the ring for a rate of changes, so that a short pause costs a reader no resync however busy the pool is.
+// It is called once a second.
 func (r *ring) fit(changesPerSecond uint64) {
-	r.maxBytes.Store(min(max(int64(changesPerSecond)*keptSeconds*usualBytes, r.leastBytes), mostGrowth*r.leastBytes))
+	copy(r.pastUnusual[1:], r.pastUnusual[:])
+	r.pastUnusual[0] = r.unusual.Load()
+	size := max(int64(changesPerSecond)*keptSeconds*usualBytes, r.leastBytes)
+	for _, bytes := range r.pastUnusual {
+		size += bytes
+	}
+	r.maxBytes.Store(min(size, mostGrowth*r.leastBytes))
+	r.unusual.Add(-r.pastUnusual[0])
 }
+
+// room is how much the ring may hold now. One edition of geozones can retire thousands of large plans before
+// any reader has had a turn. So large changes make room for themselves at once, and do not wait for fit.
+func (r *ring) room() int64 { return min(r.unusual.Load()+r.maxBytes.Load(), mostGrowth*r.leastBytes) }
 
 func (r *ring) add(added *record) {
 	cost := int64(recordBytes)
@@ -125,7 +141,8 @@ func (r *ring) add(added *record) {
 	}
 	added.cost.Store(cost)
 	r.bytes.Add(cost)
-	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.maxBytes.Load() || added.Cursor-r.tail > ringSlots) {
+	r.unusual.Add(max(0, cost-usualBytes))
+	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.room() || added.Cursor-r.tail > ringSlots) {
 		r.tail++
 		r.bytes.Add(-r.slots[r.tail%ringSlots].Swap(nil).cost.Swap(0))
 	}
