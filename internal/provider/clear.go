@@ -130,11 +130,13 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	} else if e := p.index.Get(id); e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
 		return refuse(err)
 	}
-	if err := p.Usage.RefuseOverFiled(ctx, c, &a.commit); err != nil {
+	releaseFiled, err := p.Usage.HoldFiled(ctx, c, &a.commit, len(r.Details))
+	if err != nil {
 		return refuse(err)
 	}
 	v, err := a.verdict(ctx)
 	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, len(r.Details))
+	releaseFiled()
 	if err != nil {
 		return nil, false, err
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,9 @@ const filedInterval = time.Second
 type filed struct {
 	mu      sync.Mutex
 	unsaved map[string]draining
+	// underWay is the most that each operator's filings at this node may yet add. It needs holding, which is taken before mu.
+	underWay map[string]int64
+	holding  sync.Mutex
 }
 
 type draining struct {
@@ -105,31 +109,86 @@ func (m *Meter) saveFiled(ctx context.Context) {
 	}
 }
 
-// RefuseOverFiled refuses a commit of an operator that has filed its limit. A drone in the air has
-// the same room beyond it as an emergency, and a repeat adds nothing.
+// RefuseOverFiled is a dry run of HoldFiled.
 func (m *Meter) RefuseOverFiled(ctx context.Context, c access.Caller, commit *index.Commit) error {
+	return m.holdFiled(ctx, c, commit, 0)
+}
+
+// HoldFiled refuses a commit of an operator that has filed its limit, or else counts it
+// until release is called. That must follow CountFiled.
+func (m *Meter) HoldFiled(ctx context.Context, c access.Caller, commit *index.Commit, detailsBytes int) (release func(), _ error) {
 	if c.Limits.FiledMiBPerDay == 0 {
+		return func() {}, nil
+	}
+	var asked int64
+	for _, plan := range commit.Plans() {
+		asked = max(asked, recordBytes+index.Stored(plan)+int64(detailsBytes))
+	}
+	if err := m.holdFiled(ctx, c, commit, asked); err != nil {
+		return nil, err
+	}
+	return func() { m.tally.filed.release(c.Operator, asked) }, nil
+}
+
+// holdFiled waits a little for the outcomes of other filings, if only those stand in a commit's way.
+func (m *Meter) holdFiled(ctx context.Context, c access.Caller, commit *index.Commit, asked int64) error {
+	limit := int64(c.Limits.FiledMiBPerDay) << 20
+	if limit == 0 {
 		return nil
 	}
-	var saved draining
-	if err := m.logs.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
+	if _, held, err := m.holdWithin(limit, c, asked); held || err != nil {
 		return err
-	}
-	count, limit := int64(saved.plus(m.tally.filed.add(c, 0), m.proposer.Time()).Bytes), int64(c.Limits.FiledMiBPerDay)<<20
-	if count <= limit {
-		return nil
 	}
 	if err := m.logs.Fresh(ctx); err != nil {
 		return err
 	}
-	e, priority := m.index.Get(commit.ID), commit.Priority
-	if e != nil && e.InAir(m.proposer.Time()) {
-		priority = max(priority, 1)
+	for began := time.Now(); ; attempts.Pause(ctx, 10*time.Millisecond) {
+		allowed := m.filedAllowance(limit, commit)
+		count, held, err := m.holdWithin(allowed, c, asked)
+		switch {
+		case held, err != nil:
+			return err
+		case count > allowed, time.Since(began) >= holdPatience, ctx.Err() != nil:
+			return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
+		}
 	}
-	if count <= index.Allowance(limit, priority) || e != nil && commit.Repeats(e) {
-		return nil
+}
+
+// filedAllowance gives a drone in the air the same room beyond a limit as an emergency. A repeat adds nothing, so it is never refused.
+func (m *Meter) filedAllowance(limit int64, commit *index.Commit) int64 {
+	switch e := m.index.Get(commit.ID); {
+	case e != nil && commit.Repeats(e):
+		return math.MaxInt64
+	case e != nil && e.InAir(m.proposer.Time()):
+		return index.Allowance(limit, 1)
 	}
-	return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
+	return index.Allowance(limit, commit.Priority)
+}
+
+// holdWithin counts more bytes as under way, unless the caller's count and those under way already pass what is allowed.
+func (m *Meter) holdWithin(allowed int64, c access.Caller, asked int64) (count int64, held bool, _ error) {
+	f := &m.tally.filed
+	f.holding.Lock()
+	defer f.holding.Unlock()
+	// The unsaved bytes are read first, so that none passes unseen from there to the book.
+	unsaved, saved := f.add(c, 0), draining{}
+	if err := m.logs.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
+		return 0, false, err
+	}
+	count = int64(saved.plus(unsaved, m.proposer.Time()).Bytes)
+	held = count+f.underWay[c.Operator] <= allowed
+	if held && asked > 0 {
+		f.underWay[c.Operator] += asked
+	}
+	return count, held, nil
+}
+
+func (f *filed) release(operator string, bytes int64) {
+	f.holding.Lock()
+	defer f.holding.Unlock()
+	if f.underWay[operator] -= bytes; f.underWay[operator] == 0 {
+		delete(f.underWay, operator)
+	}
 }
 
 // CountFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.

@@ -6,12 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -131,4 +133,32 @@ func TestAFilingWithNoVerdictCountsAsFiled(t *testing.T) {
 		a.IndexLog.Intercept(nil)
 		require.Contains(w, w.refused(403, a, c, "more", w.request(0.09)).Message, "filed_mib_per_day")
 	})
+}
+
+// fileAtOnce sends 60 filings of 60 kB together, by turns to some nodes, and returns how many bytes of details were cleared.
+func (w world) fileAtOnce(c provider.Caller, nodes ...*node) int {
+	details := fmt.Appendf(nil, `{"manifest":"%060000d"}`, 0)
+	var filings sync.WaitGroup
+	for i := range 60 {
+		n, r := nodes[i%len(nodes)], w.slot(i)
+		n.IndexLog.SlowCommands(500 * time.Millisecond)
+		r.Details = details
+		filings.Go(func() { _, _, _ = n.File(w.asked(), c, fmt.Sprint(i), r) })
+	}
+	filings.Wait()
+	return flightsAt(nodes[0]) * len(details)
+}
+
+var mayFileOneMiB = provider.Caller{Operator: "acme", Limits: client.Limits{FiledMiBPerDay: 1}}
+
+func TestFilingsThatAreUnderWayCountAgainstWhatMayBeFiledInADay(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		require.InDelta(w, 1<<20, w.fileAtOnce(mayFileOneMiB, w.Node("alpha-1")), 64<<10)
+	})
+}
+
+func TestKnownIssueABurstAtSeveralNodesPassesTheDailyLimit(t *testing.T) {
+	var cleared int
+	inPool(t, twoNodes, func(w world) { cleared = w.fileAtOnce(mayFileOneMiB, w.Node("alpha-1"), w.Node("alpha-2")) })
+	known.Issue(t, cleared <= 1<<20+64<<10, "each node clears what is left of the limit")
 }

@@ -172,7 +172,7 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 func (m *Meter) Start(ctx context.Context, duties *attempts.Duties) (stop func()) {
 	u := &m.tally
 	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, m.Counts
-	u.astray = map[string]int64{}
+	u.astray, u.filed.underWay = map[string]int64{}, map[string]int64{}
 	unobserve := m.index.Observe(&u.stale)
 	unwatch := m.records.WatchNames(u.stale.name, u.stale.addAll)
 	unwatchHolds := m.watchHolds()
