@@ -23,7 +23,7 @@ const worthGivingBack = 5 * second
 
 // GiveBack is Report for a report that gives back. With a margin above zero, it also tightens the times of what lies ahead.
 func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (tracked Tracking, _ error) {
-	defer func() { p.nameOf(c, flight).tryToKeep(ctx, tracked.Entry) }()
+	defer p.Lineage().afterReport(ctx, p.nameOf(c, flight), &tracked)
 	if err := confirmCaller(ctx); err != nil { // Its barrier also shows whether the flight has been undone.
 		return Tracking{}, err
 	}

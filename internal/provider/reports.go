@@ -56,7 +56,7 @@ func confirmCaller(ctx context.Context) error {
 
 // Report takes a position of the caller's own flight, whoever has custody.
 func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Position) (tracked Tracking, _ error) {
-	defer func() { p.nameOf(c, flight).tryToKeep(ctx, tracked.Entry) }()
+	defer p.Lineage().afterReport(ctx, p.nameOf(c, flight), &tracked)
 	r := report{Position: at}
 	if t, answered, err := p.trackAtOnce(ctx, p.localFlight(c, flight), r); answered {
 		return t, err
@@ -68,6 +68,12 @@ func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Posit
 	return p.track(ctx, e, r)
 }
 
+// afterReport saves what the book must have before an operator is given an answer that was found in this lineage.
+func (h Lineage) afterReport(ctx context.Context, name flightName, answer *Tracking) {
+	name.tryToKeep(ctx, answer.Entry)
+	h.recordReported(ctx, answer.Entry)
+}
+
 // localFlight returns the caller's flight as far as this node has heard, or nil.
 func (p *Provider) localFlight(c Caller, flight string) *index.Entry {
 	if e := p.index.Get(p.brand.On(p.secret.FlightID(c.Operator, flight))); e != nil && p.owns(e) {
@@ -77,7 +83,8 @@ func (p *Provider) localFlight(c Caller, flight string) *index.Entry {
 }
 
 // ReportWithPass takes a position of any provider's flight. It needs neither the home provider nor the book.
-func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (Tracking, error) {
+func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (tracked Tracking, _ error) {
+	defer func(lineage Lineage) { lineage.recordReported(ctx, tracked.Entry) }(p.Lineage())
 	raw, _ := base64.RawURLEncoding.DecodeString(pass) // PassOwner and admitPass refuse one that is malformed.
 	r := report{Position: at, pass: raw}
 	if _, good := p.PassOwner(id, pass); good {

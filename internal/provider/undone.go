@@ -9,7 +9,7 @@ package provider
 //
 //   - A flight that the index has lost is archived as cancelled, so nothing can refile it. The flag is
 //     lifted if the branch that lacked it is undone in turn.
-//   - A flight with another version in force, or without a declaration, is flagged until its operator gives it a new
+//   - A flight with another version in force, or without a declaration or an alarm, is flagged until its operator gives it a new
 //     token or closes it.
 
 import (
@@ -29,11 +29,18 @@ import (
 
 // descends reports whether e is the same version of a flight as was, or a later one in the same lineage.
 func descends(e, was *index.Entry) bool {
-	if e.Token == was.Token {
-		return e.State.Closed() || !was.State.Closed() && e.Declared >= was.Declared
+	hasItsStates := e.Declared >= was.Declared && e.Restated >= was.Restated
+	switch {
+	case e.Token != was.Token:
+		later, _ := e.Succeeds(was)
+		return !was.State.Closed() && later && hasItsStates
+	case was.State.Closed():
+		return e.State.Closed()
+	// A late drone's reports keep its flight open. A branch without them ends the flight with its plan, while the drone flies on.
+	case e.State == index.Ended && e.Expires <= e.StateSince:
+		return hasItsStates
 	}
-	later, _ := e.Succeeds(was)
-	return !was.State.Closed() && later && e.Declared >= was.Declared
+	return e.State.Closed() || hasItsStates
 }
 
 // bearsOut reports whether e is what a record says, or followed from it. A flight that has been through a fork gets no benefit of the doubt.
@@ -241,12 +248,25 @@ func (h Lineage) recordDeclared(ctx context.Context, e *index.Entry) error {
 	return nil
 }
 
+// recordReported is recordTold for the flight, which may be nil, that the answer to a report shows off nominal.
+// It can do without the book, since a drone's reports must not fail for that.
+func (h Lineage) recordReported(ctx context.Context, e *index.Entry) {
+	if e == nil || !h.p.owns(e) {
+		return
+	}
+	if e.State > index.Activated && !h.p.certified(e) {
+		ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
+		defer cancel()
+		_ = h.recordTold(ctx, e) // The next report tries again.
+	}
+}
+
 // recordTold records a version that was seen in this lineage, unless the book has that one, a later one, or one of another lineage.
 // A declaration does not replace the record of a loss, since it lifts no flag.
 func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
 	p, basis := h.p, attempts.Basis(0)
-	if !e.State.Closed() && !p.log.IsCertified(e.Declared) {
-		basis = cmp.Or(attempts.BasisAt(p.log, e.DeclaredIn), unknownBranch)
+	if !e.State.Closed() && !p.log.IsCertified(e.Restated) {
+		basis = cmp.Or(attempts.BasisAt(p.log, e.LastAlarm()), unknownBranch)
 	}
 	if h.ended() {
 		return unknownOutcome()

@@ -42,7 +42,7 @@ type Told struct {
 	WasOpen bool
 	// Forked says that the flight has had a loss since it was last without a record.
 	Forked bool
-	// Basis is 0 unless the version had a declaration that was not certified. It then names the branch that had the last,
+	// Basis is 0 unless the version had a declaration or an alarm that was not certified. It then names the branch that had the last,
 	// since a later declaration on another branch would pass for one that followed from it.
 	Basis uint64
 	// stored is the record as it was read, so that no transaction replaces a later one.

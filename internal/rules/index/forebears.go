@@ -38,3 +38,6 @@ func (e *Entry) Succeeds(was *Entry) (later, known bool) {
 	known = !was.former && e.Version-was.Version <= uint64(len(e.Forebears)/forebearBytes)
 	return !known, known
 }
+
+// LastAlarm returns the Seq of the last command that declared a flight's state or found it off nominal, or 0.
+func (e *Entry) LastAlarm() uint64 { return max(e.DeclaredIn, e.alarmed) }
