@@ -36,18 +36,13 @@ type inbox struct {
 	undone staleFlights
 }
 
-// mayFlag reports whether an entry can conflict with a reservation that is in force.
-func mayFlag(e *index.Entry) bool {
-	return e != nil && (e.Kind != index.Reservation || e.Priority > 0 || e.Shared)
-}
-
 func flying(e *index.Entry) bool {
 	return e != nil && e.Kind == index.Reservation && e.Source != index.FromStandard && e.State.Flying()
 }
 
 // Changed implements index.Observer. It drops most changes at a glance.
 func (in *inbox) Changed(c index.Change) {
-	urgent := mayFlag(c.Old) || mayFlag(c.New) || flying(c.Old) || flying(c.New)
+	urgent := news.MayFlag(c.Old) || news.MayFlag(c.New) || flying(c.Old) || flying(c.New)
 	if !urgent && (c.Old == nil || c.Old.Owner != in.provider) {
 		return
 	}

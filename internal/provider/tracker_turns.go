@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -28,7 +29,7 @@ func (t *tracker) workFor(e *index.Entry) string {
 
 // lookUnderLater queues an entry, which may be nil, that has come or gone.
 func (t *tracker) lookUnderLater(e *index.Entry) {
-	if !mayFlag(e) {
+	if !news.MayFlag(e) {
 		return
 	}
 	share := t.workFor(e)

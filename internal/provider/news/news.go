@@ -287,3 +287,8 @@ func FlagReason(flag *index.Entry) string {
 	}
 	return flag.Kind.String()
 }
+
+// MayFlag reports whether an entry, which may be nil, can conflict with a reservation that is in force.
+func MayFlag(e *index.Entry) bool {
+	return e != nil && (e.Kind != index.Reservation || e.Priority > 0 || e.Shared)
+}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/timeline"
 )
 
 func (w world) outranking(from time.Duration, lng float64) *provider.Request {
@@ -48,5 +50,70 @@ func TestAFlagThatIsFoundLateIsNotDatedLate(t *testing.T) {
 		steps, events := w.timeline(a)
 		require.Equal(w, []string{"filed", "activated", "flagged"}, events)
 		require.WithinDuration(w, raised, steps[2].At, time.Second)
+	})
+}
+
+// eventsAfterAnOutage returns the events of a flight whose provider's only node was away while something happened.
+func (w world) eventsAfterAnOutage(meanwhile ...func()) []string {
+	a := w.Node("alpha-1")
+	a.Kill()
+	for _, step := range meanwhile {
+		step()
+		w.wait(10 * time.Second)
+	}
+	a.Restart(w.T)
+	w.wait(5 * time.Second)
+	_, events := w.timeline(a)
+	return events
+}
+
+func TestAFlagThatCameAndWentDuringAnOutageIsShown(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("charlie-1")
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		w.file(rival, emergency, "seen", w.outranking(0, inAlpha))
+		w.wait(10 * time.Second)
+		w.cancel(rival, emergency, "seen")
+		w.wait(10 * time.Second)
+		raised, want := time.Now(), []string{"filed", "activated", "flagged", "flagged"}
+		require.Equal(w, want, w.eventsAfterAnOutage(
+			func() { w.file(rival, emergency, "e", w.outranking(0, inAlpha)) },
+			func() { w.file(rival, emergency, "elsewhere", w.outranking(0, inBravo)) },
+			func() { w.cancel(rival, emergency, "e") }))
+
+		w.Weaken()
+		w.Undo() // Every node replays the whole log.
+		w.wait(5 * time.Second)
+		steps, events := w.timeline(a)
+		require.Equal(w, want, events)
+		require.WithinDuration(w, raised, steps[3].At, time.Second)
+	})
+}
+
+func TestKnownIssueACauseThatMovesOverAFlightDuringAnOutageLeavesNoStep(t *testing.T) {
+	var events []string
+	inPool(t, options{}, func(w world) {
+		rival := w.Node("charlie-1")
+		w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inAlpha))
+		e := w.file(rival, emergency, "e", w.outranking(0, inBravo))
+		events = w.eventsAfterAnOutage(
+			func() { w.file(rival, emergency, "e", replacing(e, w.outranking(0, inAlpha))) },
+			func() { w.cancel(rival, emergency, "e") })
+	})
+	known.Issue(t, len(events) > 2, "the timeline has only %v, and no sign of the flag", events)
+}
+
+// The index shows a change a moment before it tells its observers. Steps that follow a lagging copy stand for that moment.
+func TestATimelineWaitsForAStepThatIsBeingNoted(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, lagging := w.Node("alpha-1"), w.Node("bravo-2")
+		w.Node("alpha-2").Kill()
+		a.Reconfigure(t, func(c *provider.Config) { c.Steps = timeline.NoteSteps(lagging.Index, "alpha") })
+		w.wait(5 * time.Second)
+		lagging.IndexLog.Lag(true)
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		time.AfterFunc(10*time.Millisecond, func() { lagging.IndexLog.Lag(false) })
+		_, events := w.timeline(a)
+		require.Equal(w, []string{"filed", "activated"}, events)
 	})
 }

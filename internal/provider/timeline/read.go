@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -52,7 +54,7 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 	if page != "" && (badNumber != nil || badDigits != nil) {
 		return nil, fail.Invalid("page", "is not the next of an earlier page")
 	}
-	if err := k.flights.NoteFlags(ctx, e.ID); err != nil {
+	if err := k.awaitSteps(ctx, e); err != nil {
 		return nil, err
 	}
 	found, more, err := k.stepsAfter(ctx, e.ID, string(after))
@@ -102,6 +104,17 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 		out.Steps = append(out.Steps, StepTo(e, "unrecorded"))
 	}
 	return out, nil
+}
+
+// awaitSteps returns once the change that made e, and e's flags, have been noted.
+// The index shows a change a moment before it tells its observers, and that must not pass for a lost step.
+func (k *Keeper) awaitSteps(ctx context.Context, e *index.Entry) error {
+	for k.steps.noted.Load() < min(e.Cursor, k.index.Cursor()) {
+		if attempts.Pause(ctx, time.Millisecond); ctx.Err() != nil {
+			return fail.Explain(attempts.ErrTooLate)
+		}
+	}
+	return k.flights.NoteFlags(ctx, e.ID)
 }
 
 // link names one change of a flight, in one lineage.

@@ -28,13 +28,17 @@ type lateness struct {
 	byClocks int64
 }
 
+// now is the latest time that it can be.
+func (s *Steps) now() int64 {
+	if latest := s.latest.Load(); latest != nil {
+		return (*latest)()
+	}
+	return time.Now().UnixMicro()
+}
+
 // noteLateness needs mu.
 func (s *Steps) noteLateness(h *heldStep) {
-	now := time.Now().UnixMicro()
-	if latest := s.latest.Load(); latest != nil {
-		now = (*latest)()
-	}
-	if now > max(h.at, h.atLatest)+foundLate {
+	if now := s.now(); now > max(h.at, h.atLatest)+foundLate {
 		h.appliedBy.Store(now)
 		h.earliest, h.byClocks = s.index.Earliest(), max(time.Now().UnixMicro(), s.index.LatestPossible())
 		s.late = append(s.late, h)

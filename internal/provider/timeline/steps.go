@@ -124,8 +124,11 @@ type Steps struct {
 	mayCut atomic.Bool
 	// Every change after this cursor, and after this entry of the log, has been noted.
 	afterCursor, afterSeq atomic.Uint64
+	// noted is the cursor of the last change that has been noted.
+	noted atomic.Uint64
 	// full gets a value when more than heldStepBytes are held.
 	full chan struct{}
+	past pastFlags
 
 	mu    sync.Mutex
 	held  []*heldStep
@@ -143,6 +146,7 @@ func NoteSteps(x *index.Index, provider string) *Steps {
 
 // Changed implements index.Observer.
 func (s *Steps) Changed(c index.Change) {
+	defer s.noted.Store(c.Cursor)
 	e := c.New
 	if e == nil {
 		e = c.Closed
@@ -156,10 +160,18 @@ func (s *Steps) Changed(c index.Change) {
 		s.keepOnlyCuts(h)
 		s.add(h)
 	}
+	switch {
+	case c.New == nil:
+		s.liftPastFlags(c.Old, c.Cursor)
+	case c.Old == nil && news.MayFlag(e) && s.now() > max(at, atLatest)+foundLate:
+		s.notePastFlags(e)
+	}
 }
 
 // Reset implements index.Observer.
 func (s *Steps) Reset(to index.Position) {
+	s.past = newPastFlags()
+	s.noted.Store(s.index.Cursor())
 	s.afterCursor.Store(to.Cursor)
 	s.afterSeq.Store(s.index.Seq())
 	s.drop(func(h *heldStep) bool { return !h.sure.Load() })
