@@ -1,5 +1,10 @@
 package client
 
+import (
+	"regexp"
+	"strings"
+)
+
 // The tiers of assurance.
 const (
 	// Certified means that so many providers hold it that no one of them can undo it.
@@ -29,6 +34,23 @@ func AssuranceOf(certified bool) string {
 // speed was not measured apart. See journal/fourth-vote.md.
 func (c *Client) WithCertified() *Client {
 	other := *c
-	other.demand = "?assurance=" + Certified
+	other.demandsCertified = true
 	return &other
+}
+
+// mayDemand matches the calls that take the parameter "assurance".
+var mayDemand = regexp.MustCompile(`^(PUT /v1/(flights|reservations)/[^/]+|POST /v1/flights/[^/]+/activate|(PUT|DELETE) /v1/restrictions/.+)$`)
+
+// withDemand returns a request's path, with the tier that the client demands unless the path names one.
+func (c *Client) withDemand(r *Request) string {
+	path, query, hasQuery := strings.Cut(r.Path, "?")
+	switch {
+	case !c.demandsCertified || !mayDemand.MatchString(r.Method+" "+path):
+		return r.Path
+	case strings.Contains("&"+query, "&assurance="):
+		return r.Path
+	case hasQuery:
+		return r.Path + "&assurance=" + Certified
+	}
+	return r.Path + "?assurance=" + Certified
 }

@@ -213,13 +213,14 @@ func worthRepeating(status int) bool {
 
 func neverSent(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return (ok && failure.Op == "dial") || hopeless(err)
+	undialled := ok && failure.Op == "dial"
+	return undialled || errors.Is(err, errNoLogin) || hopeless(err)
 }
 
 // hopeless is whether an attempt failed before it was sent, in a way that waiting will not mend.
 func hopeless(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || errors.Is(err, errMalformed) || errors.Is(err, errNoLogin)
+	return untrusted || errors.Is(err, errMalformed)
 }
 
 func retryAfter(err error) time.Duration {
@@ -241,13 +242,13 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // open sends a request to one node, and returns when the answer's headers come.
 func (c *Client) open(ctx context.Context, at *node, request Request, body io.Reader) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, request.Method, at.url+request.Path, body)
+	r, err := http.NewRequestWithContext(ctx, request.Method, at.url+c.withDemand(&request), body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	r.Header["Authorization"] = c.authorization
 	if c.config.Login != nil {
-		token, err := c.config.Login.Token()
+		token, err := c.loginToken(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoLogin, err)
 		}

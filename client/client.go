@@ -88,11 +88,12 @@ type Client struct {
 	streams       http.RoundTripper
 	authorization []string
 	view          string // the query parameters of WithHeights
-	demand        string // the query string of WithCertified
-	nodes         []*node
-	turn          *atomic.Uint64
-	basis         *basis
-	made          time.Time
+	// demandsCertified is set by WithCertified.
+	demandsCertified bool
+	nodes            []*node
+	turn             *atomic.Uint64
+	basis            *basis
+	made             time.Time
 	// packs is set once a node has answered with a flight in the compact form.
 	packs *atomic.Bool
 }

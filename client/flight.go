@@ -163,7 +163,7 @@ func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flig
 // Change replaces the plan of the flight whose current token is token. A
 // refusal leaves the old plan in force.
 func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
-	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: packable{&plan}})
+	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id), IfMatch: token, Body: packable{&plan}})
 }
 
 // Flight reads a flight, with its details.
@@ -184,7 +184,7 @@ func (c *Client) Activate(ctx context.Context, id string) (*Flight, error) {
 
 // ActivateVersion is Activate for the flight whose current token is token. A flight with FlagUndone needs it.
 func (c *Client) ActivateVersion(ctx context.Context, id, token string) (*Flight, error) {
-	return c.callFlight(ctx, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate" + c.demand, IfMatch: token})
+	return c.callFlight(ctx, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate", IfMatch: token})
 }
 
 // End ends a flight and frees the rest of its sky.

@@ -80,6 +80,9 @@ func (c *Client) probe(ctx context.Context, at *node) bool {
 	}
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, 4<<10)) // So that the connection is kept.
 	_ = response.Body.Close()
+	if response.StatusCode != http.StatusOK { // A dead node's proxy answers sooner than any live node.
+		return false
+	}
 	at.heard.Store(int64(time.Since(c.made)))
 	return true
 }

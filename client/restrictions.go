@@ -27,12 +27,12 @@ func restrictionPath(id string) string { return "/v1/restrictions/" + url.PathEs
 // PutRestriction publishes a restriction under a UUID. token is "" for a new
 // restriction, and its current token for a change.
 func (c *Client) PutRestriction(ctx context.Context, id, token string, closed RestrictionRequest) (*Reservation, error) {
-	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id) + c.demand, IfMatch: token, Body: &closed})
+	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id), IfMatch: token, Body: &closed})
 }
 
 // DeleteRestriction lifts a restriction that is no geozone.
 func (c *Client) DeleteRestriction(ctx context.Context, id string) error {
-	return c.remove(ctx, restrictionPath(id)+c.demand)
+	return c.remove(ctx, restrictionPath(id))
 }
 
 // LiftRestriction is DeleteRestriction for a caller that wants the last version, with the Assurance of its lifting.
@@ -42,12 +42,12 @@ func (c *Client) LiftRestriction(ctx context.Context, id string) (*Reservation, 
 
 // LiftVersion is LiftRestriction for only the version with this token. A geozone is lifted only so.
 func (c *Client) LiftVersion(ctx context.Context, id, token string) (*Reservation, error) {
-	return call[Reservation](ctx, c, Request{Method: http.MethodDelete, Path: restrictionPath(id) + c.demand, IfMatch: token})
+	return call[Reservation](ctx, c, Request{Method: http.MethodDelete, Path: restrictionPath(id), IfMatch: token})
 }
 
 // Admit lets a reservation into a restriction or, if admitted is false, no longer does.
 func (c *Client) Admit(ctx context.Context, restriction, reservation string, admitted bool) (*Reservation, error) {
-	request := Request{Method: http.MethodDelete, Path: restrictionPath(restriction) + "/admits/" + url.PathEscape(reservation) + c.demand}
+	request := Request{Method: http.MethodDelete, Path: restrictionPath(restriction) + "/admits/" + url.PathEscape(reservation)}
 	if admitted {
 		request.Method = http.MethodPut
 	}

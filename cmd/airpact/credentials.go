@@ -94,7 +94,7 @@ func rights(maxPriority int, authority string, readOnly, custody bool) string {
 }
 
 func credentialsRevokeCommand() *cobra.Command {
-	var o operator
+	o := operator{patience: 30 * time.Second} // It waits out a short outage of the pool, which must replace the passes.
 	cmd := &cobra.Command{Use: "revoke ID", Short: "Revoke a credential at every node", Args: cobra.ExactArgs(1)}
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		if err := o.client.RevokeCredential(ctx, args[0]); errors.Is(err, client.ErrPassesPending) {

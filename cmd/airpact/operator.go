@@ -33,6 +33,8 @@ type operator struct {
 	tokenFile, caFile   string
 	heights             heightFlags
 	client              *client.Client
+	// patience replaces operatorPatience, unless it is zero.
+	patience time.Duration
 }
 
 // command adds the shared flags to cmd, and makes it run with a client.
@@ -105,7 +107,7 @@ func isComma(r rune) bool { return r == ',' }
 func (o *operator) connect() error {
 	config, err := o.config()
 	if err == nil {
-		config.RetryFor = operatorPatience
+		config.RetryFor = cmp.Or(o.patience, operatorPatience)
 		o.client, err = client.New(config)
 	}
 	return err

@@ -61,7 +61,7 @@ async def serve(sky: Client | AsyncClient) -> None:
             outcome = {"status": error.status}
         except OutcomeUnknown:
             outcome = {"unknown": True}
-        print(to_json(outcome, exclude_none=True).decode(), flush=True)
+        print(to_json(outcome, exclude_none=True, by_alias=True).decode(), flush=True)
 
 
 form = AsyncClient if "async" in sys.argv else Client

@@ -29,6 +29,9 @@ export interface Call {
 /** Says whether a call is for a drone in the air, and so must not wait behind a burst of filings. */
 const isUrgent = ({ streams, headers, path }: Call) => streams || headers?.["If-Match"] !== undefined || /\/(positions|declare)$/.test(path);
 
+/** Says whether a node may rightly take minutes over a call. */
+const isLasting = ({ path }: Call) => path.startsWith("/v1/geozones/");
+
 /** A node's answer. `text` is its body, unless that is a stream, which lasts until `connection` is aborted. */
 export interface Answer {
   response: Response;
@@ -95,10 +98,13 @@ function errorOf({ response: { status, headers }, text }: Answer): Error {
   return status === 409 ? new Refused(body.error, requestId, body) : new ApiError(status, body.error, requestId);
 }
 
+/** The token's function has failed, as when its issuer is down. So this try was not sent. */
+class NoToken extends Error {}
+
 /** Returns the code with which Node.js says why a fetch failed. Other runtimes give none. */
 const codeOf = (error: unknown) => (error as { cause?: { code?: string } } | undefined)?.cause?.code ?? "";
 const isUntrusted = (error: unknown) => /CERT|UNABLE_TO_VERIFY/.test(codeOf(error));
-const wasNeverSent = (error: unknown) => isUntrusted(error) || ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN"].includes(codeOf(error));
+const wasNeverSent = (error: unknown) => error instanceof NoToken || isUntrusted(error) || ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN"].includes(codeOf(error));
 
 /** Has a signal abort a connection too, until the returned function is called. */
 export function tie(signal: AbortSignal | undefined, connection: AbortController): () => void {
@@ -113,6 +119,7 @@ export class Caller {
   readonly #basis = new Basis();
   readonly #turns = new Turns();
   readonly #urgentTurns = new Turns();
+  #lastVerdict = -Infinity;
 
   constructor(
     urls: readonly string[],
@@ -125,8 +132,10 @@ export class Caller {
 
   /** Returns a successful answer. */
   async send(call: Call): Promise<Answer> {
-    const tries = new Tries(call), until = performance.now() + this.retryForMs;
-    const outcome = await (isUrgent(call) ? this.#urgentTurns : this.#turns).take(() => this.#persist(tries, until), call.signal);
+    const tries = new Tries(call), asked = performance.now();
+    // A wait behind calls that are getting through costs a call none of its time. One behind an outage does.
+    const persist = () => this.#persist(tries, Math.max(asked, this.#lastVerdict) + this.retryForMs);
+    const outcome = await (isUrgent(call) ? this.#urgentTurns : this.#turns).take(persist, call.signal);
     if ("response" in outcome) return outcome;
     const { cause } = outcome;
     if (cause instanceof ApiError && (verdicts.includes(cause.status) || !tries.unknown)) throw cause;
@@ -139,15 +148,13 @@ export class Caller {
     for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
       for (const node of this.nodes.inOrder(streams)) {
         try {
-          tries.headers.set("Authorization", `Bearer ${(await this.token()).trim()}`);
-        } catch (error) {
-          return { cause: new Error("there is no token that can be sent", { cause: error }) };
-        }
-        try {
+          await this.#authorize(tries);
           const answer = await this.#attempt(tries, node), { ok, status, headers } = answer.response;
-          if (ok) return answer;
+          if (!worthRepeating(status)) {
+            this.#lastVerdict = performance.now();
+            return ok ? answer : { cause: errorOf(answer) };
+          }
           cause = errorOf(answer);
-          if (!worthRepeating(status)) return { cause };
           const turnedAway = status === 429 || (status === 503 && cause instanceof ApiError);
           if (!turnedAway) tries.noteUnanswered();
           pause = Math.max(pause, 1000 * Number(headers.get("Retry-After")) || 0);
@@ -165,11 +172,27 @@ export class Caller {
     }
   }
 
+  async #authorize({ call, headers }: Tries): Promise<void> {
+    const over = new AbortController(), untie = tie(call.signal, over);
+    const tooLate = async () => {
+      await sleep(attemptMs, over.signal);
+      throw new Error(`no token came in ${attemptMs} ms`);
+    };
+    try {
+      headers.set("Authorization", `Bearer ${(await Promise.race([this.token(), tooLate()])).trim()}`);
+    } catch (error) {
+      throw new NoToken("there is no token that can be sent", { cause: error });
+    } finally {
+      over.abort();
+      untie();
+    }
+  }
+
   async #attempt(tries: Tries, node: Node): Promise<Answer> {
     const connection = new AbortController(), untie = tie(tries.call.signal, connection);
     node.calls++;
     try {
-      return await this.nodes.within(attemptMs, connection, node, this.#ask(tries, node, connection));
+      return await this.nodes.within(attemptMs, connection, node, this.#ask(tries, node, connection), isLasting(tries.call));
     } finally {
       node.calls--;
       untie();

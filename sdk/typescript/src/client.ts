@@ -1,7 +1,7 @@
 // The calls that an operator makes.
 
 import { type Call, Caller, needsBasis, worthRepeating } from "./calls.js";
-import { AirpactError, ApiError, Refused } from "./errors.js";
+import { AirpactError, ApiError, OutcomeUnknown, Refused } from "./errors.js";
 import { events, news } from "./streams.js";
 import type { Area, Change, Conformance, Declaration, Flight, FlightNews, Obstacles, Plan, Position, QueryResult, Report, ReportResult } from "./types.js";
 
@@ -14,7 +14,7 @@ const watchLifeS = 3600, watchRenewalMs = 1_200_000;
 export interface Options {
   /** How long a call goes on starting new tries. The default is 30,000. */
   retryForMs?: number;
-  /** Has a filing, a change or an activation succeed only once no one provider can undo it. */
+  /** Has a filing, a change, an activation, a raw commit or a write to a restriction succeed only once no one provider can undo it. */
   certified?: boolean;
   /** Replaces the global one, as for a private certificate authority. */
   fetch?: typeof fetch;
@@ -28,6 +28,13 @@ export interface Watching {
 function flightPath(id: string, action = ""): string {
   if (["", ".", ".."].includes(id)) throw new TypeError(`"${id}" is not a flight's id`); // The address would be that of another call.
   return `/v1/flights/${encodeURIComponent(id)}${action}`;
+}
+
+/** Says whether a call takes the parameter `assurance`, and lacks it. */
+function mayDemand({ method, path }: Call): boolean {
+  const [route, query] = path.split("?");
+  const calls = /^(PUT \/v1\/(flights|reservations)\/[^/]+|POST \/v1\/flights\/[^/]+\/activate|(PUT|DELETE) \/v1\/restrictions\/.+)$/;
+  return !new URLSearchParams(query).has("assurance") && calls.test(`${method} ${route}`);
 }
 
 const ifMatch = (token?: string) => (token === undefined ? undefined : { "If-Match": `"${token}"` });
@@ -115,6 +122,11 @@ export class Client {
     for (let first = 0; first < reports.length; first += maxReports) {
       parts.push(this.#reportSome(reports.slice(first, first + maxReports), reportRounds));
     }
+    const outcomes = await Promise.allSettled(parts);
+    const failed = outcomes.find((part) => part.status === "rejected");
+    if (failed && outcomes.some((part) => part.status === "fulfilled" || part.reason instanceof OutcomeUnknown)) {
+      throw new OutcomeUnknown(`some of the reports may have been taken: ${String(failed.reason)}`, { cause: failed.reason });
+    }
     return (await Promise.all(parts)).flat();
   }
 
@@ -162,7 +174,8 @@ export class Client {
   /** Makes any other call of the API as safely. `token` goes in If-Match. */
   async request(method: string, path: string, body?: unknown, token?: string): Promise<unknown> {
     if (!path.startsWith("/")) throw new TypeError(`"${path}" is not a path, such as /v1/terms`);
-    return this.#json({ method: method.toUpperCase(), path, body, headers: ifMatch(token) });
+    const call = { method: method.toUpperCase(), path, body, headers: ifMatch(token) };
+    return this.#json({ ...call, params: mayDemand(call) ? this.#demand : {} });
   }
 
   async #json<T>(call: Call): Promise<T> {

@@ -74,10 +74,22 @@ export class Nodes {
       .map(({ node }) => node);
   }
 
-  /** Awaits work on a connection. It aborts the connection after so long, or once `watched` is frozen. */
-  async within<T>(ms: number, connection: AbortController, watched: Node | undefined, work: Promise<T>): Promise<T> {
+  /**
+   * Awaits work on a connection. It aborts the connection after so long, or once `watched` is frozen.
+   * Lasting work has that long from the last sign of life of `watched`.
+   */
+  async within<T>(ms: number, connection: AbortController, watched: Node | undefined, work: Promise<T>, lasting = false): Promise<T> {
     const done = new AbortController();
-    const limit = setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
+    const setLimit = () => setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
+    let limit = setLimit();
+    const prolong = async (node: Node) => {
+      while (await sleep(ms / 8, done.signal)) {
+        await this.#probe(node, done.signal); // A refusal counts too, since a node that is stopping finishes its work.
+        clearTimeout(limit);
+        if (!done.signal.aborted) limit = setLimit();
+      }
+    };
+    if (watched && lasting) void prolong(watched);
     if (watched && this.#all.length > 1) void this.#leaveIfFrozen(watched, connection, done.signal);
     try {
       return await work;
@@ -120,7 +132,9 @@ export class Nodes {
 
   async #probe(node: Node, signal: AbortSignal): Promise<boolean> {
     try {
-      await (await this.#fetch(`${node.url}/healthz`, { signal, redirect: "manual" })).text();
+      const response = await this.#fetch(`${node.url}/healthz`, { signal, redirect: "manual" });
+      await response.text();
+      if (!response.ok) return false; // A dead node's proxy answers sooner than any live node.
     } catch {
       return false;
     }

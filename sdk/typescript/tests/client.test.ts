@@ -116,3 +116,71 @@ await test("an id stays an id, and a number a number", async () => {
   await simulate(sky.cancel("../x?y"));
   assert.deepEqual(paths, ["/v1/flights/..%2Fx%3Fy"]);
 });
+
+const threeNodes = ["https://a.invalid", "https://b.invalid", "https://c.invalid"];
+const ok = () => Promise.resolve(new Response("{}"));
+
+await test("a renewal that fails or hangs is one failed try", async () => {
+  for (const trouble of [() => Promise.reject(new Error("the issuer answered 503")), () => wait(3_600_000).then(String)]) {
+    const backAt = Date.now() + 3000;
+    const sky = new Client(threeNodes, () => (Date.now() < backAt ? trouble() : "t"), { fetch: ok });
+    assert.ok((await simulate(sky.end("f"), 50)) < 7000);
+    await simulate(assert.rejects(new Client(threeNodes, trouble, { fetch: ok }).end("f"), Unreachable), 50);
+  }
+});
+
+await test("reports of which a part was taken have an unknown outcome", async () => {
+  const send: typeof fetch = (_, init) => {
+    const { reports } = JSON.parse(init?.body as string) as { reports: unknown[] };
+    return Promise.resolve(Response.json({ results: reports.map(() => ({ status: 200 })) }, { status: reports.length === 1 ? 429 : 200 }));
+  };
+  const report = { flight: "f", point: [0, 0], altitude_m: 9, time: "2027-03-01T17:00:00Z" };
+  for (const [length, thrown] of [[1001, OutcomeUnknown], [1, Unreachable]] as const) {
+    await simulate(assert.rejects(new Client(threeNodes, "t", { fetch: send }).reportAll(Array.from({ length }, () => report)), thrown), 50);
+  }
+});
+
+await test("a call that waited its turn has time for other nodes, unless it waited behind an outage", async () => {
+  const diesAt = Date.now() + 3000;
+  const send: typeof fetch = async (url) => {
+    await wait(200);
+    if (new URL(url as string).host === "a.invalid" && Date.now() > diesAt) throw new TypeError("fetch failed");
+    return ok();
+  };
+  const sky = new Client(threeNodes, "t", { fetch: send, retryForMs: 2000 });
+  await simulate(Promise.all(Array.from({ length: 2500 }, () => sky.cancel("f"))));
+  const down = new Client(threeNodes, "t", { fetch: () => Promise.resolve(new Response("", { status: 429 })), retryForMs: 2000 });
+  assert.ok((await simulate(Promise.allSettled(Array.from({ length: 400 }, () => down.cancel("f"))))) < 3000);
+});
+
+await test("a dead node's proxy is no sign of life", async () => {
+  const send: typeof fetch = async (url, init) =>
+    new URL(url as string).host === "a.invalid" ? new Response("", { status: 502 }) : wait(900, init?.signal).then(ok);
+  assert.ok((await simulate(new Client(threeNodes, "t", { fetch: send }).end("f"))) < 1000);
+});
+
+await test("an import lasts as long as its node lives", async () => {
+  const importUntil = (freezesAt: number) => {
+    const send: typeof fetch = async (url, init) => {
+      await wait(new URL(url as string).pathname === "/healthz" ? 0 : 100_000, init?.signal);
+      return wait(Date.now() >= freezesAt ? 3_600_000 : 0, init?.signal).then(ok);
+    };
+    return new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s");
+  };
+  await simulate(importUntil(Infinity), 50);
+  assert.ok((await simulate(assert.rejects(importUntil(Date.now() + 50_000), OutcomeUnknown), 50)) < 57_000);
+});
+
+await test("a certified client demands that of every call that can", async () => {
+  const sky = new Client(threeNodes, "t", { certified: true, fetch: (url) => Promise.resolve(Response.json(new URL(url as string).search)) });
+  for (const [method, path, want] of [
+    ["PUT", "/v1/restrictions/r", "?assurance=certified"],
+    ["DELETE", "/v1/restrictions/r/admits/f", "?assurance=certified"],
+    ["PUT", "/v1/reservations/r?page=2", "?page=2&assurance=certified"],
+    ["POST", "/v1/flights/f/activate", "?assurance=certified"],
+    ["PUT", "/v1/flights/f?assurance=majority", "?assurance=majority"],
+    ["DELETE", "/v1/flights/f", ""],
+  ] as const) {
+    assert.equal(await sky.request(method, path), want);
+  }
+});

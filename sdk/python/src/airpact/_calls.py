@@ -44,6 +44,11 @@ class Call:
         return self.method != "GET" and self.path not in ("/v1/query", "/v1/check", "/v1/route", "/v1/history")
 
     @property
+    def is_lasting(self) -> bool:
+        """Says whether a node may rightly take minutes over it."""
+        return self.path.startswith("/v1/geozones/")
+
+    @property
     def is_urgent(self) -> bool:
         """Says whether it is for a drone in the air, and so must not wait behind a burst of filings."""
         return self.streams or "If-Match" in self.headers or self.path.endswith(("/positions", "/declare"))
@@ -93,6 +98,10 @@ class _NotANode(Exception):
         self.status = answer.status_code
 
 
+class _NoToken(Exception):
+    """The token's function has failed, as when its issuer is down. So this try was not sent."""
+
+
 def _error_of(answer: httpx.Response) -> ApiError | _NotANode:
     request_id = answer.headers.get("X-Request-Id")
     try:
@@ -110,7 +119,7 @@ def _may_have_landed(error: Exception) -> bool:
         return error.status >= 500 and error.status != 503
     if isinstance(error, _NotANode):
         return error.status >= 500
-    return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError)
+    return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError | _NoToken)
 
 
 def _is_hopeless(error: BaseException | None) -> bool:
@@ -127,13 +136,15 @@ class Caller:
         self.nodes = Nodes(urls, http)
         self._token, self._retry_for_s, self._http = token, retry_for_s, http
         self._basis = _Basis()
+        self._last_verdict = -math.inf
         self._turns, self._urgent_turns = asyncio.Semaphore(CALLS_AT_ONCE), asyncio.Semaphore(CALLS_AT_ONCE)
 
     async def send(self, call: Call) -> tuple[httpx.Response, Node]:
         """Returns a successful answer, and the node that gave it."""
-        tries, until = _Tries(call), now() + self._retry_for_s
+        tries, asked = _Tries(call), now()
         async with self._urgent_turns if call.is_urgent else self._turns:
-            outcome = await self._persist(tries, until)
+            # A wait behind calls that are getting through costs a call none of its time. One behind an outage does.
+            outcome = await self._persist(tries, max(asked, self._last_verdict) + self._retry_for_s)
         if not isinstance(outcome, Exception):
             return outcome
         if isinstance(outcome, ApiError) and (outcome.status in VERDICTS or not tries.unknown):
@@ -148,14 +159,13 @@ class Caller:
             for node in self.nodes.in_order(tries.call.streams):
                 try:
                     answer = await self._attempt(tries, node)
-                except (httpx.RequestError, OSError) as broken:  # A TimeoutError is an OSError.
+                except (httpx.RequestError, OSError, _NoToken) as broken:  # A TimeoutError is an OSError.
                     error = broken
                 else:
-                    if answer.is_success:
-                        return answer, node
-                    error = _error_of(answer)
                     if not worth_repeating(answer.status_code):
-                        return error
+                        self._last_verdict = now()
+                        return (answer, node) if answer.is_success else _error_of(answer)
+                    error = _error_of(answer)
                     if (asked := answer.headers.get("Retry-After", "")).isdecimal():
                         pause = max(pause, int(asked))
                 if _may_have_landed(error):
@@ -174,9 +184,9 @@ class Caller:
         call = tries.call
         node.calls += 1
         try:
-            async with self.nodes.patience(node, ATTEMPT_S):
+            async with self.nodes.patience(node, ATTEMPT_S, call.is_lasting):
                 while True:
-                    tries.headers["Authorization"] = f"Bearer {self._token().strip()}".strip()
+                    tries.headers["Authorization"] = self._authorization()
                     if call.writes:
                         tries.headers["Airpact-Basis"] = str(self._basis.get())
                     url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
@@ -189,6 +199,12 @@ class Caller:
                         return answer
         finally:
             node.calls -= 1
+
+    def _authorization(self) -> str:
+        try:
+            return f"Bearer {self._token().strip()}".strip()
+        except Exception as error:
+            raise _NoToken(repr(error)) from error
 
     async def close(self) -> None:
         await self.nodes.close()

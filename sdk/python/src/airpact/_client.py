@@ -1,6 +1,7 @@
 """The calls that an operator makes."""
 
 import asyncio
+import re
 import secrets
 import ssl
 from collections.abc import AsyncGenerator, Callable, Sequence
@@ -13,9 +14,9 @@ import httpx
 
 from . import _streams
 from ._calls import NEEDS_BASIS, Call, Caller, worth_repeating
-from ._errors import AirpactError, ApiError, Refused
+from ._errors import AirpactError, ApiError, OutcomeUnknown, Refused
 from ._model import BaseModel
-from ._nodes import now
+from ._nodes import direct_mounts, now
 from .types import (
     Area,
     Change,
@@ -63,6 +64,12 @@ def _if_match(token: str | None) -> dict[str, str]:
     return {} if token is None else {"If-Match": f'"{token}"'}
 
 
+def _may_demand(method: str, url: httpx.URL) -> bool:
+    """Says whether a call takes the parameter `assurance`, and lacks it."""
+    calls = "PUT /v1/(flights|reservations)/[^/]+|POST /v1/flights/[^/]+/activate|(PUT|DELETE) /v1/restrictions/.+"
+    return "assurance" not in url.params and re.fullmatch(calls, f"{method} {url.path}") is not None
+
+
 def _page(call: Call, page: str) -> Call:
     return replace(call, params=call.params | {"page": page})
 
@@ -76,14 +83,16 @@ class AsyncClient:
     def __init__(self, urls: str | Sequence[str], token: str | Callable[[], str], **options: Unpack[Options]) -> None:
         if unknown := options.keys() - Options.__optional_keys__:
             raise TypeError(f"unknown options: {', '.join(sorted(unknown))}")
+        nodes = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         http = httpx.AsyncClient(
             verify=options.get("tls", True),
             transport=options.get("transport"),
+            mounts=direct_mounts(nodes),
             timeout=None,
             limits=httpx.Limits(max_keepalive_connections=100),  # With no other limit, a probe never waits its turn.
         )
         self._caller = Caller(
-            urls.split(",") if isinstance(urls, str) else urls,
+            nodes,
             (lambda: token) if isinstance(token, str) else token,
             options.get("retry_for_s", 30),
             http,
@@ -172,7 +181,11 @@ class AsyncClient:
                     again = again and await send(again)
 
         every = range(len(reports))
-        await asyncio.gather(*(settle(every[first : first + MAX_REPORTS]) for first in every[::MAX_REPORTS]))
+        parts = (settle(every[first : first + MAX_REPORTS]) for first in every[::MAX_REPORTS])
+        if errors := [error for error in await asyncio.gather(*parts, return_exceptions=True) if error]:
+            if results or any(isinstance(error, OutcomeUnknown) for error in errors):
+                raise OutcomeUnknown(f"some of the reports may have been taken: {errors[0]}") from errors[0]
+            raise errors[0]
         return [results[i] for i in every]
 
     async def query(self, area: Area) -> QueryResult:
@@ -219,7 +232,9 @@ class AsyncClient:
         """Makes any other call of the API as safely, with plain JSON values. `token` goes in If-Match."""
         if not path.startswith("/"):
             raise ValueError(f"{path!r} is not a path, such as /v1/terms")
-        return await self._json(Call(method.upper(), path, body, headers=_if_match(token)))
+        method = method.upper()
+        demand = self._demand if _may_demand(method, httpx.URL(path)) else {}
+        return await self._json(Call(method, path, body, demand, _if_match(token)))
 
     async def _unwatch(self, path: str) -> None:
         if path in self._watches:

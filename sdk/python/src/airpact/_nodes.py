@@ -32,6 +32,11 @@ def _is_loopback(host: str) -> bool:
     return host == "localhost"
 
 
+def direct_mounts(urls: Sequence[str]) -> dict[str, None]:
+    """Keeps the nodes on loopback from any proxy that the environment names, which would see their credential."""
+    return {f"all://{url.netloc.decode()}": None for url in map(httpx.URL, urls) if _is_loopback(url.host)}
+
+
 class Node:
     def __init__(self, url: str) -> None:
         parsed = httpx.URL(url)
@@ -57,7 +62,7 @@ class Node:
 
 class Nodes:
     def __init__(self, urls: Sequence[str], http: httpx.AsyncClient) -> None:
-        self.all = [Node(url.strip()) for url in urls]
+        self.all = [Node(url) for url in urls]
         if not self.all:
             raise ValueError("give the URL of at least one node")
         self._http = http
@@ -71,8 +76,11 @@ class Nodes:
         )
 
     @asynccontextmanager
-    async def patience(self, node: Node, seconds: float) -> AsyncIterator[None]:
-        """Raises TimeoutError after so long, or once the node is frozen."""
+    async def patience(self, node: Node, seconds: float, lasting: bool = False) -> AsyncIterator[None]:
+        """Raises TimeoutError after so long, or once the node is frozen.
+
+        Lasting work has that long from the node's last sign of life.
+        """
 
         async def watch() -> None:
             await asyncio.sleep(QUIET_S)
@@ -80,13 +88,22 @@ class Nodes:
             if not limit.expired():
                 limit.reschedule(now())
 
+        async def prolong() -> None:
+            while True:
+                await asyncio.sleep(seconds / 8)
+                await self._probe(node)  # A refusal counts too, since a node that is stopping finishes its work.
+                if not limit.expired():
+                    limit.reschedule(now() + seconds)
+
         async with asyncio.timeout(seconds) as limit:
-            watching = asyncio.create_task(watch()) if len(self.all) > 1 else None
+            tasks = [asyncio.create_task(watch())] if len(self.all) > 1 else []
+            if lasting:
+                tasks.append(asyncio.create_task(prolong()))
             try:
                 yield
             finally:
-                if watching:
-                    watching.cancel()
+                for task in tasks:
+                    task.cancel()
 
     async def _until_frozen(self, node: Node) -> None:
         while True:
@@ -122,8 +139,9 @@ class Nodes:
 
     async def _probe(self, node: Node) -> bool:
         try:
-            await self._http.get(node.url + "/healthz")
-        except httpx.RequestError:
+            # A dead node's proxy answers sooner than any live node.
+            (await self._http.get(node.url + "/healthz")).raise_for_status()
+        except httpx.HTTPError:
             return False
         node.heard = now()
         return True

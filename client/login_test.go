@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/oauth2"
+
+	"github.com/airpact/airpact/client"
+)
+
+// answering is a provider that gives each request a status and an empty object.
+type answering func(*http.Request) int
+
+func (status answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := &http.Response{StatusCode: status(r), Body: io.NopCloser(strings.NewReader("{}"))}
+	if err := context.Cause(r.Context()); err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// renewing is a login whose renewal may fail.
+type renewing func() error
+
+func (renew renewing) Token() (*oauth2.Token, error) { return &oauth2.Token{AccessToken: "t"}, renew() }
+
+func clientOf(t *testing.T, nodes answering, login oauth2.TokenSource) *client.Client {
+	c, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: nodes, Login: login})
+	require.NoError(t, err)
+	return c
+}
+
+func alwaysOK(*http.Request) int { return http.StatusOK }
+
+var putTerms = client.Request{Method: http.MethodPut, Path: "/v1/terms"}
+
+func TestAFailedRenewalIsOneFailedTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backAt := time.Now().Add(3 * time.Second)
+		c := clientOf(t, alwaysOK, renewing(func() error {
+			if time.Now().Before(backAt) {
+				return errors.New("the issuer answered 503")
+			}
+			return nil
+		}))
+		require.NoError(t, c.Do(t.Context(), putTerms, nil))
+
+		backAt = backAt.Add(time.Hour)
+		err := c.Do(t.Context(), putTerms, nil)
+		require.ErrorContains(t, err, "the issuer answered 503")
+		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}
+
+func TestAHungRenewalHoldsNoCallPastItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := clientOf(t, alwaysOK, renewing(func() error { time.Sleep(45 * time.Second); return nil })), time.Now()
+		defer time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		err := c.Do(ctx, putTerms, nil)
+		require.Equal(t, 3*time.Second, time.Since(began))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}

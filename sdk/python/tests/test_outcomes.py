@@ -1,0 +1,152 @@
+"""What a call says has happened, when a part of it fails."""
+
+import asyncio
+import datetime
+import json
+import os
+import unittest
+from collections.abc import Callable
+from typing import Any
+from unittest import mock
+
+import httpx
+from test_client import simulate
+
+from airpact import AsyncClient, OutcomeUnknown, Unreachable
+from airpact._nodes import now
+from airpact.types import Flight, Report
+
+URLS = [f"https://{name}.invalid" for name in "abc"]
+
+
+def client(answer: Callable[[httpx.Request], Any], token: Callable[[], str] = str, **options: Any) -> AsyncClient:
+    return AsyncClient(URLS, token, transport=httpx.MockTransport(answer), **options)
+
+
+def ok(_: httpx.Request) -> httpx.Response:
+    return httpx.Response(200, json={})
+
+
+class Outcomes(unittest.TestCase):
+    def test_a_failed_renewal_is_one_failed_try(self) -> None:
+        def down_between(start: float, end: float) -> Callable[[], str]:
+            def token() -> str:
+                if start <= now() < end:
+                    raise RuntimeError("the issuer answered 503")
+                return "t"
+
+            return token
+
+        async def lose(_: httpx.Request) -> httpx.Response:
+            await asyncio.sleep(0.1)
+            raise httpx.ReadError("")
+
+        async def call(sky: AsyncClient) -> None:
+            await sky.request("PUT", "/v1/terms")
+
+        simulate(call(client(ok, down_between(0, 3))))
+        with self.assertRaisesRegex(Unreachable, "answered 503"):
+            simulate(call(client(ok, down_between(0, 3600))))
+        with self.assertRaises(OutcomeUnknown):
+            simulate(call(client(lose, down_between(0.05, 3600))))
+
+    def test_reports_of_which_a_part_was_taken_have_an_unknown_outcome(self) -> None:
+        def answer(request: httpx.Request) -> httpx.Response:
+            count = len(json.loads(request.content)["reports"])
+            return httpx.Response(429 if count == 1 else 200, json={"results": [{"status": 200}] * count})
+
+        async def call(count: int) -> None:
+            report = Report(flight="f", point=[0, 0], altitude_m=9, time=datetime.datetime.now(datetime.UTC))
+            await client(answer).report_all([report] * count)
+
+        with self.assertRaises(OutcomeUnknown):
+            simulate(call(1001))
+        with self.assertRaises(Unreachable):
+            simulate(call(1))
+
+    def test_a_call_that_waited_its_turn_has_time_for_other_nodes(self) -> None:
+        async def answer(request: httpx.Request) -> httpx.Response:
+            await asyncio.sleep(0.2)
+            if request.url.host == "a.invalid" and now() > 3:
+                raise httpx.ReadError("")
+            return ok(request)
+
+        async def calls() -> None:
+            sky = client(answer, retry_for_s=2)
+            await asyncio.gather(*(sky.request("PUT", "/v1/terms") for _ in range(700)))
+
+        simulate(calls())
+
+    def test_calls_that_wait_behind_an_outage_fail_together(self) -> None:
+        async def calls() -> None:
+            sky = client(lambda _: httpx.Response(429))
+            await asyncio.gather(*(sky.request("PUT", "/v1/terms") for _ in range(100)), return_exceptions=True)
+            self.assertLess(now(), 31)
+
+        simulate(calls())
+
+    def test_a_dead_nodes_proxy_is_no_sign_of_life(self) -> None:
+        async def answer(request: httpx.Request) -> httpx.Response:
+            if request.url.host == "a.invalid":
+                return httpx.Response(502)
+            await asyncio.sleep(0.9)
+            return ok(request)
+
+        async def call() -> None:
+            await client(answer).request("PUT", "/v1/terms")
+
+        simulate(call())
+
+    def test_an_import_lasts_as_long_as_its_node_lives(self) -> None:
+        async def call(freezes_at: float) -> None:
+            async def answer(request: httpx.Request) -> httpx.Response:
+                await asyncio.sleep(0 if request.url.path == "/healthz" else 100)
+                await asyncio.sleep(3600 if now() >= freezes_at else 0)
+                return ok(request)
+
+            try:
+                await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            finally:
+                self.assertLess(now(), freezes_at + 7)
+
+        simulate(call(200))
+        with self.assertRaises(OutcomeUnknown):
+            simulate(call(50))
+
+    def test_a_certified_client_demands_that_of_every_call_that_can(self) -> None:
+        async def calls() -> None:
+            sky = client(lambda request: httpx.Response(200, json=request.url.query.decode()), certified=True)
+            for call, want in {
+                "PUT /v1/restrictions/r": "assurance=certified",
+                "DELETE /v1/restrictions/r/admits/f": "assurance=certified",
+                "PUT /v1/reservations/r?page=2": "page=2&assurance=certified",
+                "POST /v1/flights/f/activate": "assurance=certified",
+                "PUT /v1/flights/f?assurance=majority": "assurance=majority",
+                "DELETE /v1/flights/f": "",
+            }.items():
+                method, path = call.split()
+                self.assertEqual(await sky.request(method, path), want)
+
+        simulate(calls())
+
+    def test_a_node_on_loopback_is_not_called_through_a_proxy(self) -> None:
+        async def serve(name: str) -> tuple[asyncio.Server, str]:
+            async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+                await reader.readuntil(b"\r\n\r\n")
+                writer.write(f'HTTP/1.0 200 OK\r\n\r\n"{name}"'.encode())
+                writer.close()
+
+            server = await asyncio.start_server(answer, "127.0.0.1")
+            return server, f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+        async def call(variable: str) -> None:
+            (node, node_url), (proxy, proxy_url) = await serve("node"), await serve("proxy")
+            with mock.patch.dict(os.environ, {variable: proxy_url}, clear=True):
+                async with node, proxy, AsyncClient(node_url, "t") as sky:
+                    self.assertEqual(await sky.request("GET", "/v1/terms"), "node")
+
+        for variable in ("HTTP_PROXY", "ALL_PROXY"):
+            asyncio.run(call(variable))
+
+    def test_a_flight_has_its_pass(self) -> None:
+        self.assertEqual(Flight.model_construct(None, **{"pass": "p"}).flight_pass, "p")
