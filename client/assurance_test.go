@@ -21,7 +21,7 @@ func TestACertifiedClientDemandsThatOfEveryCallThatCan(t *testing.T) {
 		"PUT /v1/terms":                        "",
 	} {
 		var got string
-		c := clientOf(t, func(r *http.Request) int { got = r.URL.RawQuery; return http.StatusOK }, nil)
+		c := clientOf(t, answering(func(r *http.Request) int { got = r.URL.RawQuery; return http.StatusOK }), nil)
 		method, path, _ := strings.Cut(call, " ")
 		require.NoError(t, c.At(0).WithCertified().Do(t.Context(), client.Request{Method: method, Path: path}, nil))
 		require.Equal(t, want, got, call)

@@ -123,6 +123,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 	unanswered := request.tries != nil && request.tries.unknown
 	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	var tried []*node
+	mayMend := false // Waiting may help at some node.
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now, request.isStream, tried...)
 		var status int
@@ -151,6 +152,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 			tried = nil
 		}
 		at.Failed()
+		mayMend = mayMend || !hopeless(err)
 		outOfTime := time.Since(began) >= c.config.RetryFor
 		if request.advanced != nil && request.advanced() {
 			began, outOfTime = time.Now(), false
@@ -166,7 +168,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 				break
 			}
 		} else if number%len(c.nodes) == 0 { // Every node has had its turn.
-			if hopeless(err) {
+			if !mayMend {
 				break
 			}
 			if !sleep(ctx, max(pause, retryAfter(err))) {

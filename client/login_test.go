@@ -32,7 +32,7 @@ type renewing func() error
 
 func (renew renewing) Token() (*oauth2.Token, error) { return &oauth2.Token{AccessToken: "t"}, renew() }
 
-func clientOf(t *testing.T, nodes answering, login oauth2.TokenSource) *client.Client {
+func clientOf(t *testing.T, nodes http.RoundTripper, login oauth2.TokenSource) *client.Client {
 	c, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: nodes, Login: login})
 	require.NoError(t, err)
 	return c
@@ -45,7 +45,7 @@ var putTerms = client.Request{Method: http.MethodPut, Path: "/v1/terms"}
 func TestAFailedRenewalIsOneFailedTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backAt := time.Now().Add(3 * time.Second)
-		c := clientOf(t, alwaysOK, renewing(func() error {
+		c := clientOf(t, answering(alwaysOK), renewing(func() error {
 			if time.Now().Before(backAt) {
 				return errors.New("the issuer answered 503")
 			}
@@ -62,7 +62,7 @@ func TestAFailedRenewalIsOneFailedTry(t *testing.T) {
 
 func TestAHungRenewalHoldsNoCallPastItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, began := clientOf(t, alwaysOK, renewing(func() error { time.Sleep(45 * time.Second); return nil })), time.Now()
+		c, began := clientOf(t, answering(alwaysOK), renewing(func() error { time.Sleep(45 * time.Second); return nil })), time.Now()
 		defer time.Sleep(time.Minute)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()

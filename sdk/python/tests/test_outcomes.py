@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import json
 import os
+import ssl
 import unittest
 from collections.abc import Callable
 from typing import Any
@@ -150,3 +151,17 @@ class Outcomes(unittest.TestCase):
 
     def test_a_flight_has_its_pass(self) -> None:
         self.assertEqual(Flight.model_construct(None, **{"pass": "p"}).flight_pass, "p")
+
+    def test_one_expired_certificate_ends_no_tries_at_other_nodes(self) -> None:
+        hosts: list[str] = []
+
+        def answer(request: httpx.Request) -> httpx.Response:
+            hosts.append(request.url.host)
+            if request.url.host in hosts[2:3]:  # It is the last to be tried.
+                raise httpx.ConnectError("") from ssl.SSLCertVerificationError()
+            return ok(request) if now() > 5 else httpx.Response(429)
+
+        async def call() -> None:
+            await client(answer).request("PUT", "/v1/terms")
+
+        simulate(call())

@@ -144,7 +144,7 @@ export class Caller {
 
   async #persist(tries: Tries, until: number): Promise<Answer | { cause: unknown }> {
     const { signal, streams = false } = tries.call;
-    let cause: unknown;
+    let cause: unknown, mayMend = false;
     for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
       for (const node of this.nodes.inOrder(streams)) {
         try {
@@ -164,9 +164,10 @@ export class Caller {
           if (!wasNeverSent(error)) tries.noteUnanswered();
         }
         node.shun();
+        mayMend ||= !isUntrusted(cause);
         if (performance.now() >= until) return { cause };
       }
-      if (isUntrusted(cause)) return { cause };
+      if (!mayMend) return { cause }; // Waiting will help at no node.
       // The random part keeps refused clients from returning in step.
       await sleep(Math.min(pause * (1 + Math.random() / 4), until - performance.now()), signal);
     }

@@ -184,3 +184,13 @@ await test("a certified client demands that of every call that can", async () =>
     assert.equal(await sky.request(method, path), want);
   }
 });
+
+await test("one expired certificate ends no tries at other nodes", async () => {
+  const hosts: string[] = [], backAt = Date.now() + 5000;
+  const send: typeof fetch = (url) => {
+    hosts.push(new URL(url as string).host);
+    if (hosts.at(-1) === hosts[2]) throw new TypeError("fetch failed", { cause: { code: "CERT_HAS_EXPIRED" } }); // It is the last to be tried.
+    return Date.now() > backAt ? ok() : Promise.resolve(new Response("", { status: 429 }));
+  };
+  assert.ok((await simulate(new Client(threeNodes, "t", { fetch: send }).end("f"))) > 5000);
+});

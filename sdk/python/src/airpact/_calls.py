@@ -153,7 +153,7 @@ class Caller:
         raise (OutcomeUnknown(reason) if tries.unknown else Unreachable(reason)) from outcome
 
     async def _persist(self, tries: _Tries, until: float) -> tuple[httpx.Response, Node] | Exception:
-        pause = FIRST_PAUSE_S
+        pause, may_mend = FIRST_PAUSE_S, False
         error: Exception
         while True:
             for node in self.nodes.in_order(tries.call.streams):
@@ -171,9 +171,10 @@ class Caller:
                 if _may_have_landed(error):
                     tries.note_unanswered()
                 node.shun()
+                may_mend = may_mend or not _is_hopeless(error)
                 if now() >= until:
                     return error
-            if _is_hopeless(error):
+            if not may_mend:  # Waiting will help at no node.
                 return error
             # The random part keeps refused clients from returning in step.
             await asyncio.sleep(min(pause * random.uniform(1, 1.25), until - now()))
