@@ -52,6 +52,8 @@ type Config struct {
 	NoRetry bool
 	// RetryFor is how long a call goes on starting new attempts. The default is 30 s.
 	RetryFor time.Duration
+	// ResumeFor is how long a stream that has broken goes on trying to resume. The default is RetryFor.
+	ResumeFor time.Duration
 	// AttemptTimeout bounds one attempt. The default is 6 s.
 	AttemptTimeout time.Duration
 	// OnAttempt sees every attempt as it ends, on the caller's goroutine and

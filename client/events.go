@@ -151,7 +151,7 @@ func (s *Stream) Next() (Event, error) {
 		if s.client.config.NoRetry || !sleep(s.ctx, firstPause) {
 			return Event{}, cmp.Or(s.ctx.Err(), err)
 		}
-		if err := s.connect(); err != nil {
+		if err := s.resume(); err != nil {
 			return Event{}, err
 		}
 	}
@@ -160,6 +160,12 @@ func (s *Stream) Next() (Event, error) {
 
 func (s *Stream) connect() error {
 	return s.client.retry(s.ctx, s.request, s.connectTo)
+}
+
+func (s *Stream) resume() error {
+	patient := *s.client
+	patient.config.RetryFor = cmp.Or(patient.config.ResumeFor, patient.config.RetryFor)
+	return patient.retry(s.ctx, s.request, s.connectTo)
 }
 
 func (s *Stream) connectTo(at *node) (int, error) {
