@@ -30,7 +30,13 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	}
 	var command index.Command
 	v, proposed, err := attempts.Write[index.Verdict]{
-		Class: class, Rare: rare, Recall: func() *index.Verdict { return p.recall(ctx) },
+		Class: class, Rare: rare,
+		Recall: func() *index.Verdict {
+			if earlier := p.recall(ctx); earlier != nil && !again(earlier) { // A verdict on the way is not the call's answer.
+				return earlier
+			}
+			return nil
+		},
 		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
 			var err error
 			command, err = build(basis, last)
@@ -60,6 +66,12 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	}
 	if err != nil {
 		return nil, Explain(err)
+	}
+	if _, activates := command.(*index.Activate); activates {
+		call, repeats := attempts.CallOf(ctx)
+		return orEarlierActivation(v, repeats, func() (*index.Verdict, bool) {
+			return p.index.Recall(index.FilingsOf(p.id), p.changeName(call), repeats)
+		})
 	}
 	return p.orEarlierChange(ctx, command, v)
 }

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -59,9 +61,19 @@ func (p *Provider) CancelWhoever(ctx context.Context, c Caller, id index.ID, tok
 			earlier.Flight, err = p.cancelledIntent(ctx, lineage, earlier.Entry)
 			return earlier, err
 		}
+		if err := logNothingToCancel(ctx, p, id); err != nil {
+			return nil, err
+		}
+		owned, err = p.Whose(ctx, c, id) // A filing may have landed first.
 	}
 	if err != nil || owned.Entry.State.Closed() {
 		return owned, err
+	}
+	switch earlier, err := p.Earlier(ctx); {
+	case earlier != nil && earlier.Outcome == index.NotFound:
+		return nil, notFound("flight at this provider")
+	case err != nil && token == "" && plannedSinceFirstTry(ctx, owned.Entry):
+		return nil, err
 	}
 	if token == "" && owned.Entry.State.Flying() {
 		return nil, failure(http.StatusPreconditionRequired, index.NeedsToken.String(),
@@ -74,4 +86,18 @@ func (p *Provider) CancelWhoever(ctx context.Context, c Caller, id index.ID, tok
 	// The token changes on activation, so a flight that takes off meanwhile is not cancelled.
 	owned.Flight, err = p.closeByID(ctx, id, owned.ID, cmp.Or(token, owned.Entry.Token.String()), index.Cancelled)
 	return owned, err
+}
+
+// logNothingToCancel gives a verdict to a cancellation that has found no flight, and closes nothing. A filing that
+// was given up then cannot land afterwards, and the cancellation's repeat spares a flight that is filed since.
+func logNothingToCancel(ctx context.Context, p *Provider, id index.ID) error {
+	command := &index.Close{ID: id, State: index.Cancelled, Source: index.FromFlight, IfMatch: index.ParseToken("of no version")}
+	if call, _ := attempts.CallOf(ctx); call != "" {
+		command.Call = p.secret.CallName(call)
+	}
+	_, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
+		command.Basis = basis
+		return command
+	})
+	return err
 }

@@ -31,10 +31,16 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 	if flight, ok := command.(*index.Commit); ok && name == nil && call != "" {
 		flight.Call = p.changeName(call)
 	}
+	if activation, ok := command.(*index.Activate); ok && call != "" {
+		activation.Call = p.changeName(call)
+	}
 	if name == nil || call == "" {
 		return nil
 	}
 	name.Call = p.secret.CallName(call)
+	if c, closes := command.(*index.Close); closes && c.Source == index.FromFlight && !plannedSinceFirstTry(ctx, p.index.Get(c.ID)) {
+		return nil // Every try has meant this flight, so even a node that has forgotten them may close it.
+	}
 	switch command.(type) {
 	case *index.Stray: // An alarm frees no sky.
 	case *index.Switch: // The index refuses an edition that has been in force.
@@ -69,7 +75,7 @@ func (p *Provider) orEarlierAnswer(ctx context.Context, refusal error) (*index.E
 	return nil, refusal
 }
 
-// changeName names a call that files a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
+// changeName names a call that files or activates a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
 // and its repeat is judged like any request.
 func (p *Provider) changeName(call string) uint64 { return p.secret.CallName("change\x00" + call) }
 
@@ -130,6 +136,35 @@ func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v
 		return nil, fail.ErrCallForgotten
 	case earlier != nil && earlier.Outcome.OK():
 		return earlier, nil
+	}
+	return v, nil
+}
+
+// plannedSinceFirstTry reports whether e, which may be nil, is a live flight that may have been filed after an earlier try of a
+// request's call found none. The fence puts such a filing's basis after that try, and so after that try's basis.
+func plannedSinceFirstTry(ctx context.Context, e *index.Entry) bool {
+	_, repeats := attempts.CallOf(ctx)
+	if repeats == 0 || e == nil {
+		return false
+	}
+	return !e.State.Closed() && e.PlannedOn > repeats
+}
+
+// orEarlierActivation passes on the verdict on an activation, unless that refuses a call which has activated the flight
+// before its plan was changed. A flight that has closed since stays Gone, so that no drone takes off for it.
+func orEarlierActivation(v *index.Verdict, repeats uint64, recall func() (earlier *index.Verdict, sure bool)) (*index.Verdict, error) {
+	refused := v.Outcome == index.WrongToken || v.Outcome == index.Refused
+	if repeats == 0 || !refused || !flying(v.Entry) {
+		return v, nil
+	}
+	switch earlier, sure := recall(); {
+	case !sure:
+		return nil, fail.ErrCallForgotten
+	case earlier != nil:
+		answer, e := *earlier, *earlier.Entry
+		e.Seal, e.PassHash = v.Entry.Seal, v.Entry.PassHash // A revocation may have replaced the pass.
+		answer.Entry = &e
+		return &answer, nil
 	}
 	return v, nil
 }

@@ -139,3 +139,32 @@ func TestAFilingsRepeatGetsItsFirstAnswerOnceThePlanHasChanged(t *testing.T) {
 		require.Equal(w, changed.Entry.Token, w.read(n, "f").Entry.Token)
 	})
 }
+
+func TestAProvidersCancellationOfNothingHasAVerdict(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n := w.Node("alpha-1")
+		w.file(n, operator, "other", w.request(0.04))
+		id, err := n.ReservationOf(w.ctx(), operator, "f")
+		require.NoError(w, err)
+		first, late := n.Index.Seq(), w.try(n, "given up", 0)
+		w.fails(http.StatusNotFound, errorOf(n.CancelWhoever(w.try(n, "cancel", 0), admin, id, "")))
+		_, _, err = n.File(late, operator, "f", w.request(0.01))
+		w.fails(http.StatusTooEarly, err)
+
+		w.file(n, operator, "f", w.request(0.02))
+		w.fails(http.StatusNotFound, errorOf(n.CancelWhoever(w.try(n, "cancel", first), admin, id, "")))
+		require.Equal(w, index.Accepted, n.Index.Get(id).State)
+	})
+}
+
+func TestANamedWithdrawalOfALapsedAdmissionIsAnswered(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, id, fire := w.Node("alpha-1"), index.ID{1}, provider.Caller{Operator: "fire", Authority: providertest.Authority}
+		medic := w.file(n, operator, "medic", w.request(0.01)).Entry.ID
+		_, _, err := n.Restrict(w.ctx(), fire, id, "", w.request(0.01).Plan, index.Notice{})
+		require.NoError(w, err)
+		require.NoError(w, errorOf(n.Admit(w.ctx(), fire, id, medic, "", true)))
+		w.cancel(n, operator, "medic")
+		require.NoError(w, errorOf(n.Admit(w.try(n, "withdrawal", n.Index.Seq()), fire, id, medic, "", false)))
+	})
+}

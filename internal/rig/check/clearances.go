@@ -235,13 +235,13 @@ func (j *judge) lists(sightings []uint32, f *flight) bool {
 
 // judgeWindow checks that one of c's plans was blocked at every delay under granted.
 func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, during span) {
-	p := prepare(asked)
-	clearAt := w.firstClear(f, p, c.Ask.Priority, granted, during)
+	p, least := prepare(asked), leastDelay(f, c, granted, during)
+	clearAt := w.firstClear(f, p, c.Ask.Priority, least, granted, during)
 	switch {
 	case clearAt >= granted:
 	case w.mayBeObstructed(p):
 		w.tally(func(r *Report) { r.UnjudgedWindows++ })
-	case w.firstClear(f, p, c.Ask.Priority, granted, span{during.from, forever}) >= granted:
+	case w.firstClear(f, p, c.Ask.Priority, least, granted, span{during.from, forever}) >= granted:
 		w.broke(FirstCome, "a later request got the slot at %d µs that was clear for %v of %v", clearAt, c, f.later(c.Done))
 	case c.success():
 		w.broke(EarliestSlot, "plan %d was clear at a delay of %d µs, but plan %d was granted at %d µs to %v of %v",
@@ -251,8 +251,31 @@ func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, dur
 	}
 }
 
-// firstClear is the least delay that nothing can have blocked, or at least limit.
-func (w *worker) firstClear(f *flight, p *solids, priority int, limit int64, during span) int64 {
+// takeOffStep is what the delay of a missed take-off is rounded up to.
+const takeOffStep = 10_000_000
+
+// leastDelay is the greatest delay, up to granted, from which c's window can have been searched. It is 0 unless
+// the flight is being changed to a plan whose first volume may be over. Such a plan is moved to the present.
+func leastDelay(f *flight, c *call, granted int64, during span) (least int64) {
+	changes := func(other *call) bool { return other.Verb == verbPut && other.IfMatch != "" && other.Ask.same(c.Ask) }
+	if !slices.ContainsFunc(f.calls, changes) { // c may be a change's repeat, with no token.
+		return 0
+	}
+	now := during.to + expirySlack
+	for _, asked := range c.Ask.plans() {
+		p := prepare(asked)
+		if slices.ContainsFunc(p.all, func(v solid) bool { return v.End <= now && v.Start == p.start() }) {
+			least = max(least, (now-p.start()+takeOffStep-1)/takeOffStep*takeOffStep)
+		}
+	}
+	if min(least, granted) >= c.Ask.Window {
+		return c.Ask.Window
+	}
+	return min(least, granted/takeOffStep*takeOffStep)
+}
+
+// firstClear is the first delay from least on that nothing can have blocked, or at least limit.
+func (w *worker) firstClear(f *flight, p *solids, priority int, least, limit int64, during span) int64 {
 	var blocked []span // open ranges of delays
 	for _, v := range p.all {
 		w.probe.aim(v)
@@ -266,7 +289,7 @@ func (w *worker) firstClear(f *flight, p *solids, priority int, limit int64, dur
 		})
 	}
 	slices.SortFunc(blocked, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	delay := int64(0)
+	delay := least
 	for _, b := range blocked {
 		if b.from >= delay {
 			break

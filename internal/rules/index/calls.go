@@ -27,15 +27,24 @@ type named interface {
 // callBytes follow a command's own fields, if it has a name.
 const callBytes = 8
 
-func appendCall(data []byte, c Command) []byte {
-	if n, ok := c.(named); ok && n.name().Call != 0 {
-		return binary.LittleEndian.AppendUint64(data, n.name().Call)
+// namedIn returns c if its name is a part of k's format.
+func namedIn(k *codec, c Command) (n named, ok bool) {
+	if _, activates := c.(*Activate); activates && k.gated < 5 {
+		return nil, false
 	}
-	return data
+	n, ok = c.(named)
+	return n, ok
+}
+
+func appendCall(k *codec, c Command) []byte {
+	if n, ok := namedIn(k, c); ok && n.name().Call != 0 {
+		return binary.LittleEndian.AppendUint64(k.buf, n.name().Call)
+	}
+	return k.buf
 }
 
 func readCall(k *codec, c Command) {
-	if n, ok := c.(named); ok && !k.former && len(k.buf) == callBytes && binary.LittleEndian.Uint64(k.buf) != 0 {
+	if n, ok := namedIn(k, c); ok && !k.former && len(k.buf) == callBytes && binary.LittleEndian.Uint64(k.buf) != 0 {
 		n.name().Call, k.buf = binary.LittleEndian.Uint64(k.buf), nil
 	}
 }
@@ -48,9 +57,12 @@ func Name(command Command) *Named {
 			return nil
 		}
 	case *Close:
-		if c.Source == FromFlight {
+		// One that names no version may find nothing, and its repeat a flight that was filed since.
+		if c.Source == FromFlight && (c.IfMatch != Token{} || c.Secret != Secret{}) {
 			return nil
 		}
+	case *Activate:
+		return nil
 	}
 	if n, ok := command.(named); ok {
 		return n.name()
@@ -86,7 +98,7 @@ func (m *calls) find(call uint64) (past pastCall, found bool) {
 	return past, found
 }
 
-// FilingsOf is what Recall takes for a party, to find the first filing of one of its flights.
+// FilingsOf is what Recall takes for a party, to find the first filing or the activation of one of its flights.
 // Those are remembered apart, since they are so many that they would push out the party's other calls.
 func FilingsOf(party string) string { return party + "\x00filings" }
 
@@ -100,8 +112,20 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	if call == 0 {
 		return
 	}
-	if c, commits := command.(*Commit); commits && c.Source == FromFlight && c.IfMatch == (Token{}) {
+	switch c := command.(type) {
+	case *Commit:
+		if c.Source == FromFlight && c.IfMatch == (Token{}) {
+			party = FilingsOf(party)
+		}
+	case *Activate:
+		if v.Outcome != Done {
+			return
+		}
 		party = FilingsOf(party)
+	case *Close:
+		if c.Source == FromFlight && v.Outcome != NotFound { // A closed flight's id is never used again.
+			return
+		}
 	}
 	m, now := x.calls.of(party), x.RunTime()
 	m.mu.Lock()

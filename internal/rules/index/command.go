@@ -140,6 +140,7 @@ type Standard struct {
 // Activate makes the owner's reservation a flying one, and gives it a new token. It
 // is Refused while the reservation has flags.
 type Activate struct {
+	Named
 	bill *Bill // see Bill.Cover
 	// OutOfLine and AnswerBy are as in Commit.
 	OutOfLine bool

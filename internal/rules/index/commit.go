@@ -103,6 +103,8 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 		r.from, r.window = f.From, f.Window
 		if r.rivalry.underWay {
 			r.from, r.window = 0, 0
+		} else if r.rivalry.booked != nil && s.version() >= 5 {
+			r.from = f.leastDelayToTakeOff(begun)
 		}
 		r.begun = begun
 		f.survey, f.choice = &survey{request: r}, nil
@@ -247,6 +249,9 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	after := geo.Always
 	hits, deferred := f.survey.overlapped(after)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full}
+	if f.survey.from > f.From && f.survey.from == f.Window { // A missed take-off has left one delay, so there was no sweep.
+		v.WindowFull = true
+	}
 	v.Conflicts, v.ClosedRegions = f.conflicts(s, hits, after), f.closedRegions(s, after)
 	if len(v.Conflicts) > 0 && !s.legacy.Load() || len(v.ClosedRegions) > 0 && !s.former.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.

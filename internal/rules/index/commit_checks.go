@@ -64,7 +64,7 @@ func (f *filing) admit(s *state, old *Entry) *Verdict {
 	if v := f.checkRights(s, f.party, old); v != nil {
 		return v
 	}
-	if v := f.checkTimes(s.clock.now, s.aheadFrom()); v != nil {
+	if v := f.checkTimes(s.clock.now, s.aheadFrom(), f.waitsToTakeOff(s, old)); v != nil {
 		return v
 	}
 	if v := old.checkSeal(f.Seal); v != nil {
@@ -163,10 +163,13 @@ func (s *state) stewardOf(e *Entry) string {
 }
 
 // checkTimes judges the past by pool time, and how far ahead a plan is by the present, since pool time may trail by a whole outage.
-func (c *Commit) checkTimes(now, present int64) *Verdict {
+// waits is waitsToTakeOff.
+func (c *Commit) checkTimes(now, present int64, waits bool) *Verdict {
 	for n := 0; n <= len(c.Alternatives) && now != 0; n++ {
 		switch start, end := c.Offered(n).Plan.Span(); {
-		case end <= now:
+		case waits && takeOffEnds(c.Offered(n).Plan)+c.Window <= now:
+			return because(Invalid, "%s: even at the longest delay, the take-off is wholly in the past", fieldOf(n))
+		case !waits && end <= now:
 			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
 		case c.Standard == nil && c.Notice == nil && (start > present+maxAhead || end > present+MaxEndAhead):
 			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), maxAhead/hour/24, MaxEndAhead/hour/24)

@@ -36,7 +36,7 @@ func encodeIn(v versions.Pool, c Command) []byte {
 	k := &codec{buf: append(make([]byte, 0, 160), v.Formats().Index, byte(slices.Index(commandTypes, reflect.TypeOf(c))))}
 	k.edition, _ = editionOf(k.buf[0])
 	c.fields(k)
-	return appendCall(k.buf, c)
+	return appendCall(k, c)
 }
 
 // Decode reads what Encode wrote, and keeps no reference to data. If valid is set, it takes the

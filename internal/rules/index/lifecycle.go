@@ -68,6 +68,9 @@ func (c *Activate) prepare(s *state, party string) step {
 		} else if deferred || c.Trial {
 			return deferral()
 		}
+		if r.entry.State.Flying() { // Its new plan has passed the check, and it has a pass already.
+			return &Verdict{Outcome: Repeated}
+		}
 		e := s.restated(r.entry, Activated)
 		if !s.former.Load() {
 			e.ActivatedWith = e.Token
@@ -90,6 +93,8 @@ func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
 		return notYours()
 	case e.State.Closed():
 		return gone(e)
+	case s.awaitsTakeOffCheck(e) && (c.IfMatch == Token{} || c.IfMatch == e.Token):
+		return s.spend(party)
 	case e.State.Flying() && (c.IfMatch == Token{} || c.IfMatch == e.Token || c.IfMatch == e.ActivatedWith || s.former.Load()):
 		return &Verdict{Outcome: Repeated}
 	case e.formerlyActivatedAsFiled():

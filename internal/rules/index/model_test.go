@@ -102,10 +102,17 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan) []*Entry {
 // It returns the plan that would be granted too.
 func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	now, window, least := p.Now(), c.Window, m.leastDelay(p, c)
-	tries := []int64{least}
 	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of places.
 		window = 0
 	}
+	var missed int64 // A waiting flight's take-off that is over moves to the present, in steps of 10 s.
+	if first := c.Plan.Extent(firstVolume(c.Plan)); p.PoolVersion() >= 5 && p.Get(c.ID) != nil && first.End <= now {
+		for first.Start+missed < now && missed < window {
+			missed = min(missed+10*second, window)
+		}
+	}
+	least = max(least, missed)
+	tries := []int64{least}
 	for _, e := range m {
 		for _, theirs := range e.Plan.Volumes() {
 			for i := range c.Plan.Len() {
@@ -116,7 +123,7 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		}
 	}
 	slices.Sort(tries)
-	v := &Verdict{WindowFull: window > 0}
+	v := &Verdict{WindowFull: window > 0, Delay: missed}
 	for _, delay := range slices.Compact(tries) {
 		if _, end := c.Plan.Span(); end <= now {
 			break

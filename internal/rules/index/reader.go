@@ -53,7 +53,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}
-	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load(), present)); v != nil {
+	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load(), present, dry.waitsToTakeOff(s, old))); v != nil {
 		return v, nil
 	}
 	return result(r, r.judge(&filing{Commit: dry, party: party}, old, present).about(old))
@@ -101,6 +101,9 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	least, places := geo.Forever, s.placeTest(id, v.rivalry.flying, c.AnswerBy)
 	for _, v.asked = range c.Plans() {
 		v.from, v.window, v.first = 0, min(least-1, longestWindow(v.asked)), nil
+		if v.rivalry.booked != nil && s.version() >= 5 {
+			v.from = delayToTakeOff(v.asked, 0, v.begun)
+		}
 		places.bar(v)
 		v.s = s
 		if delay, found := v.sweep(q); found && delay < least {

@@ -59,6 +59,18 @@ func eachReversal(t *testing.T, transport http.RoundTripper) {
 			return errOf(c.Change(ctx, "g", flight.Token, plan(pad(number))))
 		}
 	}
+	launch := func(ctx context.Context, c *client.Client) error {
+		return errors.Join(send("PUT", "/v1/flights/g", plan(pad(3)))(ctx, c), send("POST", "/v1/flights/g/activate", nil)(ctx, c))
+	}
+	findingNothing := func(call try) try {
+		return func(ctx context.Context, c *client.Client) error {
+			err := call(ctx, c)
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+				return nil
+			}
+			return errors.Join(errors.New("the repeat did not get its first try's 404"), err)
+		}
+	}
 	contingent, recovered := declare(client.StateContingent), declare(client.StateActivated)
 	for name, c := range map[string]struct {
 		before        []try
@@ -75,6 +87,26 @@ func eachReversal(t *testing.T, transport http.RoundTripper) {
 		"a reinstatement": {call: suspend(false), reverse: suspend(true)},
 		"a subscription":  {call: subscribeAt(0), reverse: unsubscribe},
 		"its deletion":    {before: []try{subscribeAt(0)}, call: unsubscribe, reverse: subscribeAt(1)},
+		"a cancellation of nothing": {
+			call:    findingNothing(func(ctx context.Context, c *client.Client) error { return errOf(c.Cancel(ctx, "g")) }),
+			reverse: launch,
+		},
+		"an end of nothing": {
+			call:    findingNothing(func(ctx context.Context, c *client.Client) error { return errOf(c.End(ctx, "g")) }),
+			reverse: launch,
+		},
+		"a filing": {call: send("PUT", "/v1/flights/g", plan(pad(3))), reverse: replan(5)},
+		"an activation": {
+			before: []try{send("PUT", "/v1/flights/g", plan(pad(3)))},
+			call: func(ctx context.Context, c *client.Client) error {
+				flight, err := c.Flight(ctx, "g")
+				if err != nil {
+					return err
+				}
+				return c.Do(ctx, client.Request{Method: "POST", Path: "/v1/flights/g/activate", IfMatch: flight.Token}, nil)
+			},
+			reverse: replan(5),
+		},
 		"a change of any version": {
 			before:  []try{send("PUT", "/v1/flights/g", plan(pad(3)))},
 			call:    func(ctx context.Context, c *client.Client) error { return errOf(c.Change(ctx, "g", "*", plan(pad(4)))) },

@@ -1,0 +1,57 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+func TestAPostponedFlightIsCheckedAgainBeforeItTakesOff(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		f := p.fly("a", flight("f", pad(0, minute)))
+		f = p.must(Done, "a", flight("f", pad(20*minute, 21*minute)).over(f)).Entry
+		require.Equal(t, f.Token, p.must(Repeated, "a", &Activate{ID: f.ID, IfMatch: f.Token}).Entry.Token)
+		p.file("a", restriction("fire", pad(0, hour)))
+		for _, token := range []Token{{}, f.Token} {
+			p.must(map[bool]Outcome{false: Repeated, true: Refused}[gated], "a", &Activate{ID: f.ID, IfMatch: token})
+		}
+	})
+}
+
+func TestAWaitingFlightIsNotGivenATakeOffThatIsOver(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		for waited, ungated := range map[int64]Outcome{minute: Done, 3 * minute: Invalid} {
+			p := newPool(t, version)
+			order := func(window int64) *Commit {
+				return flight("order", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 2*minute)).window(window)
+			}
+			p.file("b", flight("ahead", pad(0, 5*minute)))
+			f := p.file("a", order(10*minute))
+			p.tick(waited)
+			p.file("a", restriction("fire", pad(waited, 30*minute)))
+			if !gated {
+				p.must(ungated, "a", order(hour).over(f))
+				continue
+			}
+			p.must(Invalid, "a", order(30*second).over(f))
+			p.must(Refused, "a", order(20*minute).over(f))
+			require.EqualValues(t, 30*minute, p.Check("a", order(hour).over(f)).Delay)
+			require.EqualValues(t, 30*minute, p.must(Done, "a", order(hour).over(f)).Delay)
+		}
+	})
+}
+
+func TestTheKeyOfAMissedTakeOffIsThatOfItsNewTime(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		f := p.file("a", flight("f", pad(hour, 2*hour)))
+		p.file("b", flight("lower", pad(minute, 5*minute)))
+		p.tick(minute)
+		change := flight("f", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 2*minute)).window(hour).priority(10).over(f)
+		change.Key = p.Key(change)
+		require.Equal(t, gated, p.must(Done, "a", change).Delay == minute)
+	})
+}
