@@ -29,7 +29,9 @@ func TestOnlyThoseWhoMayReadIntentsSubscribeToThem(t *testing.T) {
 	viewer.call(403, http.MethodPut, subscriptions+uuid.NewString(), r.watch(spot{}, ussURL))
 	sub := viewer.subscribe(with(r.watch(spot{}, ussURL), "notify_for_operational_intents", false, "notify_for_constraints", true))
 	viewer.call(403, http.MethodPut, sub.next, r.watch(spot{}, ussURL))
-	r.client("alpha", "map", token.StrategicCoordination).write(200, sub.next, with(r.watch(spot{}, ussURL), "notify_for_constraints", true))
+	both := with(r.watch(spot{}, ussURL), "notify_for_constraints", true)
+	r.client("alpha", "map", token.StrategicCoordination).call(403, http.MethodPut, sub.next, both)
+	r.client("alpha", "map", token.StrategicCoordination+" "+token.ConstraintProcessing).write(200, sub.next, both)
 }
 
 func (c client) mark(uss, availability string) {
@@ -156,4 +158,15 @@ func TestKnownIssueARivalsNodeCannotNameASenderThatTheCharterLacks(t *testing.T)
 	r.reserve(spot{}, 0)
 	manager := r.client("alpha", "uss", allScopes).at("bravo").search(intents, spot{}).Get("0.manager").String()
 	known.Issue(t, manager == "account-7", "a rival's node shows the manager %q, and the news comes from account-7", manager)
+}
+
+func TestASubscriptionThatIsUpdatedWithNoStartBeginsNow(t *testing.T) {
+	atBothVersions(t, func(r *rig, gated bool) {
+		one, _ := twoRivals(r)
+		var extents object
+		require.NoError(r, json.Unmarshal(r.volume(spot{}), &extents))
+		delete(extents, "time_start")
+		updated := one.write(200, one.subscribe(r.watch(spot{}, ussURL)).next, with(r.watch(spot{}, ussURL), "extents", extents))
+		require.Equal(r, gated, updated.Get("time_start.value").Time().Before(r.start))
+	})
 }

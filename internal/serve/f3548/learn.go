@@ -163,6 +163,9 @@ func (l *learner) fetch(ctx context.Context, r *registry.Reference) (uint32, err
 		return 0, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized {
+		l.usses.dropTokens(request.URL.Hostname())
+	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxDetailsBytes))
 	if err != nil {
 		return 0, err

@@ -223,7 +223,7 @@ func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *n
 		return append(known.appendNotices(n.appendNews(body, r, l.news.Gone), l.notices), '}')
 	}
 	to, _ := url.JoinPath(box.to, "uss/v1", k.name+"s") // sort has parsed it.
-	for range maxPosts {
+	for try := range maxPosts {
 		ticket := n.usses.awaitTurn(ctx, box.room.manager, l.written.Add(staleAfter))
 		if ticket == nil {
 			return "stale"
@@ -239,6 +239,7 @@ func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *n
 		switch {
 		case err == nil && status < http.StatusMultipleChoices:
 			return "delivered"
+		case status == http.StatusUnauthorized && try < maxPosts-1: // The next try has a new token.
 		case err == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
 			return "refused"
 		}
@@ -266,5 +267,9 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, render f
 	body := newBody(render)
 	request.Body, request.ContentLength = body, body.text.Size()
 	request.GetBody = func() (io.ReadCloser, error) { return newBody(render), nil }
-	return outbound.Send(n.usses.client, request)
+	status, err = outbound.Send(n.usses.client, request)
+	if status == http.StatusUnauthorized {
+		n.usses.dropTokens(request.URL.Hostname())
+	}
+	return status, err
 }

@@ -67,6 +67,8 @@ func (n *notifier) tellOfLoss(ctx context.Context, l loss) (settled bool) {
 	switch {
 	case err != nil, status >= http.StatusInternalServerError, status == http.StatusTooManyRequests:
 		return false
+	case status == http.StatusUnauthorized: // The next try has a new token.
+		return false
 	case status >= http.StatusMultipleChoices:
 		n.count("refused")
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
 func (c *call) answerSubscription(sub subscription) {
@@ -78,6 +79,9 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	}
 	if in.Intents && !c.caller.May(flying...) { // Its answer and its notifications show intents.
 		return refuse(http.StatusForbidden, "notify_for_operational_intents: needs one of the scopes %s", strings.Join(flying, ", "))
+	}
+	if in.Constraints && !c.caller.May(token.ConstraintProcessing, token.ConstraintManagement) {
+		return refuse(http.StatusForbidden, "notify_for_constraints: needs the scope %s", token.ConstraintProcessing)
 	}
 	area, err := readArea("extents", in.Extents, http.StatusBadRequest) // The standard gives this call no 413.
 	if err != nil {

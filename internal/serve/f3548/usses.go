@@ -27,8 +27,8 @@ type usses struct {
 }
 
 type heldToken struct {
-	text    string
-	renewAt time.Time
+	text             string
+	renewAt, expires time.Time
 }
 
 func newUSSes(s *Server) *usses {
@@ -98,10 +98,20 @@ func (u *usses) learnSubject(ctx context.Context) {
 	}
 }
 
-// token uses each for half of its life.
+// dropTokens follows a 401 from a host. The authorisation server may have replaced its key, so the next call gets a new token.
+func (u *usses) dropTokens(host string) {
+	for _, wanted := range u.tokens.Keys() {
+		if wanted.Audience == host {
+			u.tokens.Remove(wanted)
+		}
+	}
+}
+
+// token renews each at half of its life. While that fails, it goes on with the one that it holds.
 func (u *usses) token(ctx context.Context, wanted token.Wanted) (string, error) {
 	now := u.now()
-	if held, ok := u.tokens.Get(wanted); ok && now.Before(held.renewAt) {
+	held, _ := u.tokens.Get(wanted)
+	if now.Before(held.renewAt) {
 		return held.text, nil
 	}
 	text, err, _ := u.issuing.Do(wanted.Audience+" "+wanted.Scope+" "+wanted.Subject, func() (any, error) {
@@ -109,7 +119,10 @@ func (u *usses) token(ctx context.Context, wanted token.Wanted) (string, error) 
 		defer cancel()
 		text, life, err := u.Tokens.Issue(ctx, wanted, now)
 		if err == nil {
-			u.tokens.Add(wanted, heldToken{text, now.Add(life / 2)})
+			u.tokens.Add(wanted, heldToken{text, now.Add(life / 2), now.Add(life)})
+		} else if left := held.expires.Sub(u.now()); left > 0 {
+			u.tokens.Add(wanted, heldToken{held.text, u.now().Add(min(left, callWait)), held.expires})
+			return held.text, nil
 		}
 		return text, err
 	})

@@ -171,6 +171,9 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return tooManySubscriptions(c.party)
 		}
 		x, now := extentOf(area), c.machine.index.Now()
+		if c.version() < 5 {
+			x.keepStartVersion4(old)
+		}
 		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), c.latest()+lateness)); refusal != nil {
 			return refusal
 		}
@@ -186,8 +189,6 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 // settleTimes fills in the times that a subscription left out, and checks them.
 func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 	switch {
-	case x.start == geo.Always && old != nil:
-		x.start = old.Extent.Start
 	case x.start == geo.Always:
 		x.start = now
 	case x.start < now-lateness && (old == nil || x.start < old.Extent.Start):

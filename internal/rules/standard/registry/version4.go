@@ -2,7 +2,11 @@ package registry
 
 // This file has the rules of pool version 4 that version 5 replaced. Delete it with support for version 4.
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
 
 // admitVersion4 gives any update a tenth more subscriptions, and spares no stray.
 func (f *filing) admitVersion4(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
@@ -15,4 +19,11 @@ func (f *filing) admitVersion4(s *state, old *Reference) (was, sub *Subscription
 	}
 	was, sub, refusal = f.subscription(s)
 	return was, sub, cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, wide))
+}
+
+// keepStartVersion4 gives an update with no start that of the subscription, which may be nil.
+func (x *extent) keepStartVersion4(old *Subscription) {
+	if x.start == geo.Always && old != nil {
+		x.start = old.Extent.Start
+	}
 }
