@@ -87,9 +87,12 @@ func (c *Call) refuseClosed() error {
 
 // usingBook returns the context for a write's handler. It keeps any later restore from losing what the call writes.
 func (c *Call) usingBook(ctx context.Context) context.Context {
+	if c.route.Access == Public {
+		return ctx
+	}
 	backups, use := c.server.provider.Backups, c.route.BookUse
 	mayBeLost := use == NeedsOpenBook || use == OutlastsRestore && !backups.Closed()
-	if backups.IsUsed() || c.route.Access == Public || !mayBeLost {
+	if backups.IsUsed() || !mayBeLost {
 		return ctx
 	}
 	return logs.BeforeWrites(ctx, func(ctx context.Context) error {
