@@ -1,53 +1,45 @@
 package provider_test
 
-// This test shows a bug that is still open. It has an entry under "Known issues" in the README.
+// These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
-	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/provider/backup"
-	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
-func TestKnownIssueARestoreThatIsCutAtItsEndLeavesADroneNoPass(t *testing.T) {
-	silenced := false
-	for writes, cut := 0, true; cut; writes++ {
-		inPool(t, options{}, func(w world) {
-			a := w.Node("alpha-1")
-			_, f := w.leak(a)
-			saved := w.backUp(a)
-			w.foundBook(a)
-			w.wait(time.Second)
-			report := func() error {
-				return errorOf(w.Node("bravo-1").ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(inBravo)))
-			}
-			require.NoError(w, report())
+func TestKnownIssueARevocationIsLostWithTheBookAndEveryFolder(t *testing.T) {
+	var refused bool
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.keepRevocations(a, w.TempDir())
+		leaked, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		saved := w.backUp(a)
+		require.NoError(w, a.Revoke(w.ctx(), admin, leaked.ID))
+		w.foundBook(a)
+		w.keepRevocations(a, w.TempDir())
+		w.restore(a, saved)
+		refused = a.Confirm(w.ctx(), admin, leaked.ID) != nil
+	})
+	known.Issue(t, refused, "a credential that was revoked since the backup is confirmed")
+}
 
-			left := writes
-			a.BookLog.Intercept(func([]byte) providertest.Fate {
-				if left--; left < 0 {
-					return providertest.Shed
-				}
-				return providertest.Deliver
-			})
-			_, err := w.tryRestore(a, saved)
-			a.BookLog.Intercept(nil)
-			if cut = err != nil; !cut {
-				return
-			}
-			require.ErrorIs(w, err, backup.ErrCutShort)
-			w.wait(time.Second)
-			require.True(w, a.Backups.Closed())
-			if err := report(); err != nil {
-				w.fails(http.StatusUnauthorized, err)
-				silenced = true
-			}
-		})
-	}
-	known.Issue(t, !silenced, "a drone's pass is refused, and the book that has its new one is closed")
+func TestKnownIssueARestoreGuessesHowAFlightClosed(t *testing.T) {
+	var state index.State
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		saved := w.backUp(a)
+		require.NoError(w, errorOf(a.Activate(w.ctx(), operator, "f", "")))
+		require.NoError(w, errorOf(a.End(w.ctx(), operator, "f", "")))
+		w.loseBook(a, "")
+		w.restore(a, saved)
+		state = w.read(a, "f").Entry.State
+	})
+	known.Issue(t, state == index.Ended, "a flight that flew and ended reads as cancelled")
 }

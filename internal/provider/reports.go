@@ -93,6 +93,11 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 		}
 	}
 	e, err := p.admitPass(ctx, id, pass, index.Secret{})
+	if refusal, _ := errors.AsType[*Error](err); refusal != nil && refusal.Status == http.StatusUnauthorized {
+		if flight := p.index.Get(id); IsReplacedPass(flight, pass) {
+			return Tracking{}, keepPlace(ctx, p, flight, r)
+		}
+	}
 	if err != nil {
 		return Tracking{}, trailIfCancelled(ctx, p, id, r, err)
 	}

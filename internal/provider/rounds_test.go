@@ -149,7 +149,7 @@ func TestTheRoundsThatAReportWaitsFor(t *testing.T) {
 	}
 }
 
-func TestALaggingNodeLogsNoReportUnderARevokedPass(t *testing.T) {
+func TestALaggingNodeBelievesNoReportUnderARevokedPass(t *testing.T) {
 	for _, name := range []string{"alpha-2", "charlie-2"} {
 		inPool(t, twoNodes, func(w world) {
 			a, lagging := w.Node("alpha-1"), w.Node(name)
@@ -165,7 +165,7 @@ func TestALaggingNodeLogsNoReportUnderARevokedPass(t *testing.T) {
 
 			at := provider.Position{Point: geo.LngLat{Lng: inAlpha}, AltitudeM: 120, Time: time.Now().UnixMicro()}
 			w.fails(401, errorOf(lagging.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at)))
-			require.Empty(w, a.Index.Get(f.Entry.ID).Places)
+			require.Nil(w, a.Index.Get(f.Entry.ID).Places.Newest(), "it may keep a place, but is not believed")
 		})
 	}
 }

@@ -92,7 +92,13 @@ func Run(dir string, trusted *charter.Charter, through *Checkpoint) (*Report, er
 
 // Open is Run for a caller that wants the index too, which is of use only if there is no Fault.
 // It finds none in a log that has only lost its end, since that may be the best copy left.
-func Open(dir string, trusted *charter.Charter) (*Copy, error) {
+func Open(dir string, trusted *charter.Charter) (*Copy, error) { return open(dir, trusted, false) }
+
+// OpenOwn is Open for a folder of the caller's own, which may start from a successor's first snapshot.
+// Nobody signs that until the successor has run. If it never does, the snapshot is all that a survivor has.
+func OpenOwn(dir string) (*Copy, error) { return open(dir, nil, true) }
+
+func open(dir string, trusted *charter.Charter, own bool) (*Copy, error) {
 	charters, err := node.ReadCharters(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a node's folder: it has no %s (a local pool's are like .airpact/corvid/corvid-1)", dir, node.FirstCharterFile)
@@ -115,6 +121,7 @@ func Open(dir string, trusted *charter.Charter) (*Copy, error) {
 		if err != nil {
 			return nil, err
 		}
+		r.own = own
 		err = r.runIn(logDir)
 		if errors.Is(err, fs.ErrNotExist) && attempt < attempts {
 			continue

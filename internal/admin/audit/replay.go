@@ -39,6 +39,7 @@ type replay struct {
 
 	first   *charter.Charter
 	trusted *charter.Charter // nil if the folder is believed
+	own     bool             // see OpenOwn
 	vouched bool             // a majority of trusted has signed a checkpoint
 	// charters are the trusted one or else the folder's newest, then each that was in force during the replay.
 	charters []*charter.Charter
@@ -111,14 +112,21 @@ func (r *replay) restore(store *disk.Store) error {
 	at := cert.GetPoint().GetIndex()
 	r.report.Snapshot, r.report.Last, r.statements[at] = at, at, cert
 	signers, majority := signersOf(r.notary, cert, r.charters)
-	if !majority {
+	if majority {
+		r.accept(cert, signers)
+	} else if !r.own || !r.startsSuccessor(cert) {
 		return faultAt(at, "the snapshot taken here lacks a majority's signatures")
 	}
-	r.accept(cert, signers)
 	if err := r.index.Verify(); err != nil {
 		return faultAt(at, "in the snapshot taken here, %v", err)
 	}
 	return nil
+}
+
+// startsSuccessor reports whether the snapshot that has just been restored is as 'successor found' leaves one when it has finished.
+func (r *replay) startsSuccessor(cert *wire.Certificate) bool {
+	view := r.ledger.View()
+	return len(cert.GetSignatures()) == 0 && view.Seats.At == view.Applied.Index && r.index.Charter().Version <= r.charters[0].Version
 }
 
 // follow applies the entries after the snapshot, committed or not. It checks the chain of hashes

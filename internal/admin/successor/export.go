@@ -44,8 +44,15 @@ type sources struct {
 	LeftOut []error
 }
 
+// add audits a rival's folder against a charter, or one of the provider's own if that is nil.
 func (s *sources) add(dir string, trusted *charter.Charter) {
-	c, err := audit.Open(dir, trusted)
+	var c *audit.Copy
+	var err error
+	if trusted == nil {
+		c, err = audit.OpenOwn(dir)
+	} else {
+		c, err = audit.Open(dir, trusted)
+	}
 	if err == nil && c.Fault != nil {
 		err = c.Fault
 	}

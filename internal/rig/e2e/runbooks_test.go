@@ -192,3 +192,19 @@ func TestASuccessorKeepsHistoryAndTheBookOfAProviderThatReturns(t *testing.T) {
 	airpact(t, "restore", "--dir", again, backup)
 	requireInsulin(t, again)
 }
+
+func TestASurvivorWhoseSuccessorNeverRanFoundsAnother(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1})
+	sky := filepath.Join(p.Dir, "skyledger")
+	fileInsulin(t, sky, plan(1))
+	for _, n := range p.Nodes {
+		n.Kill()
+	}
+	foundSuccessor(t, sky, filepath.Join(p.Dir, "corvid"))
+	foundSuccessor(t, sky)
+	require.NoError(t, p.Node("skyledger-1").Start())
+	require.NoError(t, pool.WaitReady(patient(t), p.Node("skyledger-1")))
+	requireInsulin(t, sky)
+}

@@ -66,6 +66,8 @@ type Conduct struct {
 	flown *sketch
 	// presumed is where a drone should have been that was declared off nominal with no place, or nil.
 	presumed *sketch
+	// replacedKey is that of a pass which the drone may still be using, or zero: see pass_replaced.go.
+	replacedKey PassKey
 
 	sightings
 }
@@ -89,6 +91,10 @@ func (c *Conduct) fields(k *codec) {
 		c.landing.fields(k)
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
+		replaced := c.replacedKey != PassKey{}
+		if k.flag(&replaced); replaced {
+			k.array(c.replacedKey[:])
+		}
 	}
 }
 

@@ -119,6 +119,8 @@ type Place struct {
 
 	// The rest came with pool version 5. fringed says that the last volume of Space is a fringe: see blur.go.
 	fringed bool
+	// unvouched says that a replaced pass made it: see pass_replaced.go.
+	unvouched bool
 	// paced says that the place stands only for reports that are dated no later than datedBy.
 	paced bool
 	leash
@@ -139,6 +141,7 @@ func (p *Place) fields(k *codec) {
 	number(k, &p.lapses)
 	if k.gated >= 5 {
 		k.flag(&p.fringed)
+		k.flag(&p.unvouched)
 		k.flag(&p.paced)
 		p.leash.fields(k)
 	}

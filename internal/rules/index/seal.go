@@ -1,5 +1,7 @@
 package index
 
+import "cmp"
+
 // A flight's pass and end secret work at providers that cannot ask its owner, so only the index can
 // take them back. Both are made with the flight's seal, which means nothing here. A command that
 // publishes the hash of either names the seal, so that it cannot bring back one that was withdrawn.
@@ -55,6 +57,9 @@ func (c *Reseal) prepare(_ *state, party string) step {
 				continue
 			}
 			e.Seal, e.EndHash = f.Seal, f.EndHash
+			if e.State.Flying() && s.version() >= 5 {
+				e.replacedKey = cmp.Or(e.replacedKey, e.PassKey) // The drone has used none since the first that was replaced.
+			}
 			if e.State.Flying() {
 				e.PassHash, e.PassKey = f.PassHash, f.PassKey
 			}

@@ -110,6 +110,9 @@ func (c *Sight) prepare(s *state, party string) step {
 	ahead, proved := s.get(c.ID), c.Proof.Key(c.ID, party)
 	space, shortened := byPlan(ahead, c.space), byPlan(ahead, func(p *geo.Plan) *shape { return shorten(p, c.Cuts) })
 	ofFlight := on(c.ID, func(s *state, r row) *Verdict {
+		if r.entry.HasReplaced(proved) {
+			return c.addUnvouched(s, party, r, space(r.entry))
+		}
 		if v := c.admit(s, party, proved, r.entry); v != nil {
 			return v
 		}
@@ -117,6 +120,7 @@ func (c *Sight) prepare(s *state, party string) step {
 			return &Verdict{Outcome: Done}
 		}
 		e := c.freeing(s, r.entry)
+		e.replacedKey = PassKey{}
 		switch {
 		case c.Course == noCourse:
 			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c.Dated)}
@@ -188,6 +192,10 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 	v := e.checkFlying()
 	if proved == (PassKey{}) || proved != e.PassKey {
 		v = e.checkWatcher(party)
+	}
+	// An owner passes on reports with a replaced pass. One that comes just after the new pass's first must not count as the owner's own.
+	if isWrong := v == nil && proved != (PassKey{}) && proved != e.PassKey; isWrong && e.PassKey != (PassKey{}) && s.version() >= 5 {
+		v = because(Forbidden, "the pass has been replaced")
 	}
 	if v != nil {
 		return v

@@ -29,6 +29,10 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 			if err := c.Enter(admission.Caller{Name: "passes of " + owner}, false); err != nil {
 				return err
 			}
+		} else if e := c.server.config.Index.Get(id); provider.IsReplacedPass(e, c.Bearer()) { // A thief may have it, so it has a share apart.
+			if err := c.Enter(admission.Caller{Name: "replaced passes of " + e.Owner}, false); err != nil {
+				return err
+			}
 		}
 		return serve(ctx, c, id)
 	})
