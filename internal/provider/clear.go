@@ -99,7 +99,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	keepsDetails := r.IfMatch != "" && len(r.Details) == 0
 	if err == nil && keepsDetails {
-		r, err = p.keepingDetails(ctx, id, *r)
+		r, err = p.keepingDetails(ctx, id, *r, r.IfMatch == "*")
 	}
 	if err != nil {
 		return nil, false, err
@@ -141,6 +141,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
+		if err := a.noteRefusal(ctx, c, t.Lineage, v); err != nil {
+			return nil, false, err
+		}
 		if a.keyIsCostly && len(v.Conflicts) > 0 { // The operator has no part in the tokens that this node lacked.
 			v.Missed = v.Conflicts
 		}
@@ -158,7 +161,8 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 
 // keepingDetails returns a change with the details of the version that it replaces.
 // A repeat finds the same in the version that its first try made, so it has the same fingerprint.
-func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (*Request, error) {
+// With retaken, any local version will do, since each attempt looks again.
+func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request, retaken bool) (*Request, error) {
 	look := func() (settled bool, err error) {
 		r.Details = nil
 		e := p.index.Get(id)
@@ -176,7 +180,7 @@ func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (
 			return false, nil
 		}
 		r.Details = record.Details
-		return e.Token == ifMatch(r.IfMatch), nil
+		return retaken || e.Token == ifMatch(r.IfMatch), nil
 	}
 	if settled, err := look(); settled || err != nil {
 		return &r, err
@@ -245,7 +249,7 @@ func (a *filing) retakeDetails(ctx context.Context) error {
 	if a.ofAnyVersion == nil {
 		return nil
 	}
-	r, err := a.p.keepingDetails(ctx, a.commit.ID, *a.ofAnyVersion)
+	r, err := a.p.keepingDetails(ctx, a.commit.ID, *a.ofAnyVersion, false)
 	if err == nil {
 		a.setRequest(r)
 	}

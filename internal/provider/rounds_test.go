@@ -185,3 +185,13 @@ func TestALaggingNodeDoubtsAJumpFromAPlaceThatItHadNotHeardOf(t *testing.T) {
 		require.NotEmpty(w, tracking.Doubt)
 	})
 }
+
+func TestAChangeOfAnyVersionTakesOneBarrierOfThePool(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		r := w.rounds("alpha-1")
+		w.file(r.node, operator, "f", w.request(0.01))
+		began := time.Now()
+		w.file(r.node, operator, "f", &provider.Request{Plan: w.plan(0, time.Hour, 0.03), IfMatch: "*"})
+		require.Less(w, time.Since(began), 2*poolRead+poolWrite)
+	})
+}

@@ -52,7 +52,10 @@ func bearsOut(e *index.Entry, told *records.Told) bool {
 // stands reports whether e, as seen in a lineage, is what a record says or followed from it, with any declaration that the record has.
 func (h Lineage) stands(e *index.Entry, told *records.Told) bool {
 	declared := declaration{attempts.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn}
-	return told.Loss != records.FlightLost && bearsOut(e, told) && !h.p.reviewer.proofs.mayBeUndone(h, declared, e)
+	if told.Loss == records.FlightLost || hasFencedPlan(e, told) {
+		return false
+	}
+	return bearsOut(e, told) && !h.p.reviewer.proofs.mayBeUndone(h, declared, e)
 }
 
 // isUndone reports whether a record, which may be nil, flags this version of its flight as undone.

@@ -10,6 +10,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -216,7 +217,8 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, *index.En
 		return records.Undecided, nil, err
 	case told == nil && e == nil:
 		return records.Dead, nil, nil
-	case told == nil && p.certified(e):
+	// On a bare majority, a change that is dead here may have landed on the branch that will win.
+	case told == nil && p.log.IsCertified(math.MaxUint64):
 		return records.Dead, e, nil
 	case e != nil && match == records.Final && told != nil && told.Loss != records.NothingLost:
 		return records.Final, nil, nil

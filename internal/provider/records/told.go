@@ -44,6 +44,7 @@ type Told struct {
 	Forked bool
 	// Basis is 0 unless the version had a declaration or an alarm that was not certified. It then names the branch that had the last,
 	// since a later declaration on another branch would pass for one that followed from it.
+	// It may instead name the place of a refusal that was not certified, and left this version in force.
 	Basis uint64
 	// stored is the record as it was read, so that no transaction replaces a later one.
 	stored []byte

@@ -26,6 +26,9 @@ import (
 // recordBytes stands for the records that any flight has, beside its plan and details.
 const recordBytes = 1 << 10
 
+// draftBytes stands for a draft, beside its details.
+const draftBytes = 256
+
 // filedPrefix and an operator's name hold its draining, as JSON.
 const filedPrefix = "u1"
 
@@ -208,4 +211,11 @@ func (m *Meter) CountFiled(ctx context.Context, c access.Caller, v *index.Verdic
 		return
 	}
 	m.tally.filed.add(c, recordBytes+int(stored)+detailsBytes)
+}
+
+// CountRefusedDraft counts a refused filing whose draft stays in the book until the pool certifies again, which may take days.
+func (m *Meter) CountRefusedDraft(c access.Caller, detailsBytes int) {
+	if c.Limits.FiledMiBPerDay != 0 {
+		m.tally.filed.add(c, draftBytes+detailsBytes)
+	}
 }

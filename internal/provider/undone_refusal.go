@@ -1,0 +1,65 @@
+package provider
+
+// This file makes sure that an operator learns when a fork undoes the refusal of a change.
+//
+// A change lands on one branch just as a fork begins, and its retry is refused on the other. Its operator goes by the
+// old plan, which may be certified. If the first branch wins, that plan has lost its sky. So a refusal that is not
+// certified is recorded, with the version that it leaves in force and with its own place in the log.
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// noteRefusal comes before the answer to a filing that the index has refused in a lineage.
+func (a *filing) noteRefusal(ctx context.Context, c Caller, lineage Lineage, v *index.Verdict) error {
+	p := a.p
+	e := p.index.Get(a.commit.ID)
+	if e == nil || p.log.IsCertified(math.MaxUint64) {
+		return nil
+	}
+	p.Usage.CountRefusedDraft(c, len(a.record.Details))
+	if !a.replaces || v.Outcome != index.Refused {
+		return nil
+	}
+	if lineage.recordRefusal(ctx, e, v.Seq) != nil {
+		return unknownOutcome()
+	}
+	return nil
+}
+
+// recordRefusal records that the command at seq left a version in force, unless its flight is flagged already or has gone on.
+func (h Lineage) recordRefusal(ctx context.Context, e *index.Entry, seq uint64) error {
+	basis := attempts.BasisAt(h.p.log, seq)
+	if basis == 0 || h.ended() {
+		return errIndexReplaced
+	}
+	for {
+		told, err := h.p.checkTold(ctx, e.ID)
+		switch {
+		case err != nil:
+			return err
+		case e.State.Closed(), isUndone(told, e):
+			return nil
+		case told != nil && (!descends(e, told.Entry) || attempts.Basis(told.Basis).Seq() >= seq):
+			return nil
+		}
+		if err := h.p.book.Do(ctx, told.ReplaceOn(uint64(basis), records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
+			return err
+		}
+	}
+}
+
+// hasFencedPlan reports whether e has a plan other than a record's, which was proposed before that record's place in the log.
+// On the record's own branch the fence would have stopped that plan, if the record is of a refusal. So this needs no hash of the log.
+func hasFencedPlan(e *index.Entry, told *records.Told) bool {
+	at := attempts.Basis(told.Basis).Seq()
+	isRefusal := at > told.Entry.LastAlarm()
+	return isRefusal && e.PlannedOn != told.Entry.PlannedOn && e.PlannedOn < at
+}
