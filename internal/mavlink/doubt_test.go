@@ -62,6 +62,33 @@ func TestASpareWithTheSameIDDoesNotLandTheDrone(t *testing.T) {
 	}
 }
 
+func TestADroneWhoseFixIsCorrectedIsStillReported(t *testing.T) {
+	for name, c := range map[string]struct {
+		leapsM  []float64
+		speedMS float64
+	}{
+		"hovering":             {leapsM: []float64{250}},
+		"by kilometres":        {leapsM: []float64{20_000}, speedMS: 10},
+		"there, back and away": {leapsM: []float64{250, -250, 250}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.run(Bridge{})
+				r.takeOff()
+				for _, leapM := range c.leapsM {
+					r.northM += leapM
+					r.move(1, c.speedMS, 0)
+				}
+				r.move(4, c.speedMS, 0)
+				require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+				r.land()
+				r.stay(5)
+				require.Equal(r, client.StatusGround, r.last().Status)
+			})
+		})
+	}
+}
+
 func TestOfTwoDronesThatHaveNotFlownNeitherIsBelieved(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.run(Bridge{})

@@ -90,6 +90,8 @@ func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
 		d.saysArmed = m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0
 		if d.saysArmed {
 			d.armedAt = now
+		} else {
+			d.identity.aloneSince = time.Time{}
 		}
 		d.disarmed.hear(!d.saysArmed, sequence)
 		d.standby.hear(!d.saysArmed && m.SystemStatus == common.MAV_STATE_STANDBY, sequence)
@@ -164,7 +166,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 // whose doubts a sound position that may be another drone's.
 func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 	switch {
-	case d.identity.leaps(at, now):
+	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
 			d.identity.last = at
 		}

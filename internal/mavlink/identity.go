@@ -14,6 +14,8 @@ const (
 	samePlaceM = 50
 	// fastestMS bounds how far one drone gets between two positions. It is the speed at which a node sees a jump.
 	fastestMS = 150
+	// correctedAfter is how long a drone must fly on alone after a leap, for that to count as a correction of its fix.
+	correctedAfter = 3 * time.Second
 )
 
 // identity is what is known of which drone is the flight's.
@@ -24,6 +26,8 @@ type identity struct {
 	last client.Position
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
+	// aloneSince is since when every position has been out of reach, from a drone that flies. Otherwise it is zero.
+	aloneSince time.Time
 	// otherHeard is when a second drone last showed itself.
 	otherHeard time.Time
 }
@@ -47,20 +51,39 @@ func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 	return false
 }
 
-// leaps reports whether a position is out of the drone's reach. Two drones that were switched on together differ only so.
-// A spare stays out of reach for as long as it is heard, however long the flight's own drone is silent.
-func (i *identity) leaps(at client.Position, now time.Time) bool {
+// leaps reports whether a position is too far away to be the drone's. Two drones that were switched on together differ only so.
+//
+// A fix that is corrected by 250 m leaps too. But then nothing more comes from the old place, and heartbeats
+// go on saying armed, which a spare on its pad does not. So we follow a drone that flies on alone after a leap.
+func (i *identity) leaps(at client.Position, flies bool, armedAt, now time.Time) bool {
+	if !i.outOfReach(at, now) {
+		i.aloneSince = time.Time{}
+		return false
+	}
+	switch {
+	case !flies:
+		i.aloneSince = time.Time{}
+	case i.aloneSince.IsZero():
+		i.aloneSince = now
+	case armedAt.Sub(i.aloneSince) >= correctedAfter:
+		i.aloneSince, i.last = time.Time{}, at
+		return false
+	}
+	i.otherHeard = now
+	return true
+}
+
+// outOfReach holds for a spare for as long as that is heard, however long the flight's own drone is silent.
+func (i *identity) outOfReach(at client.Position, now time.Time) bool {
 	apartM := distanceM(at.Point, i.last.Point)
 	switch {
 	case i.last.Time.IsZero(), apartM <= samePlaceM:
 		return false
 	case apartM > samePlaceM+fastestMS*max(at.Time.Sub(i.last.Time), time.Second).Seconds():
 		i.leapedTo = at.Point
-	case !i.shared(now), distanceM(at.Point, i.leapedTo) > samePlaceM:
-		return false
+		return true
 	}
-	i.otherHeard = now
-	return true
+	return i.shared(now) && distanceM(at.Point, i.leapedTo) <= samePlaceM
 }
 
 func sameBoot(a, b time.Time) bool { return a.Sub(b).Abs() <= maxDrift }
