@@ -229,3 +229,15 @@ func TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky(t *testing.T) {
 		w.file(w.Node("bravo-1"), operator, "g", w.request(inAlpha))
 	})
 }
+
+func TestAFirstBookIsClosedIfThePoolShowsThatThereWasAnother(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		a.Reconfigure(w, func(c *provider.Config) { c.IsFounder = true })
+		w.loseBook(a, "")
+		require.False(w, a.Backups.Closed())
+		w.file(a, operator, "f", w.request(inAlpha))
+		w.loseBook(a, "")
+		require.True(w, a.Backups.Closed())
+	})
+}

@@ -3,6 +3,7 @@ package access
 // This file knows which of a backup's records give access, and takes that away as they are restored (package backup).
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,7 @@ func (Restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err err
 func (r Restorer) Event(kind, what string) book.Put { return r.gate.event(kind, rand.Text(), what) }
 
 // firstState returns the state for a book that is getting its first settings. One that a release from before those wrote is in use, and gets none.
-func (g *Gate) firstState() (state []book.Put, err error) {
+func (g *Gate) firstState(ctx context.Context) (state []book.Put, err error) {
 	inUse := false
 	for _, prefix := range callersPrefixes {
 		err = errors.Join(err, g.book.Scan(book.Prefix(prefix), func(string, []byte) bool { inUse = true; return false }))
@@ -62,7 +63,24 @@ func (g *Gate) firstState() (state []book.Put, err error) {
 	if inUse {
 		return nil, err
 	}
-	return []book.Put{backup.First(g.replacesABook)}, err
+	replaces := g.replacesABook
+	if !replaces && g.isFounder {
+		// Copies of the folders from before their first start still found a book, years later. The pool shows that there has been one.
+		err = errors.Join(err, g.logs.Fresh(ctx))
+		replaces = g.hasFlown()
+	}
+	return []book.Put{backup.First(replaces)}, err
+}
+
+// hasFlown reports whether the local index shows that the provider has ever filed a flight.
+func (g *Gate) hasFlown() bool {
+	live, _ := g.index.All()
+	for e := range live {
+		if records.IsFlightOf(g.id, e) {
+			return true
+		}
+	}
+	return len(g.index.Tombstones(g.id, 0, 1)) > 0 || g.index.Forgotten(g.id) > 0
 }
 
 // Recognise implements backup.Provider.

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -207,4 +208,15 @@ func TestASurvivorWhoseSuccessorNeverRanFoundsAnother(t *testing.T) {
 	require.NoError(t, p.Node("skyledger-1").Start())
 	require.NoError(t, pool.WaitReady(patient(t), p.Node("skyledger-1")))
 	requireInsulin(t, sky)
+}
+
+func TestKnownIssueALostNodesFolderBarsASuccessor(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:1]})
+	for _, n := range p.Nodes {
+		n.Kill()
+	}
+	require.NoError(t, os.Remove(filepath.Join(p.Node("skyledger-3").Dir, node.KeyFile)))
+	err := exec.CommandContext(patient(t), binary(t), "successor", "export", "--dir", filepath.Join(p.Dir, "skyledger")).Run()
+	known.Issue(t, err == nil, "the export demands the old key of every node")
 }
