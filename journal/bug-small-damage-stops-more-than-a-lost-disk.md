@@ -12,7 +12,7 @@ With the whole disk emptied instead, the first two went on.
 
 **Cause.** A node whose log has lost its end answers nobody until it may drop the damage. For that it wanted enough providers with *every* node up and whole, or a log that already ran. The seats waited for it meanwhile. In a book it wanted both siblings, and knew nothing of holders. And a salvage took the salt from a damaged head as it stood, so no record passed its checksum.
 
-**Fix.** Enough whole seats will do, if every whole node names the same seats and one's log reaches what the damaged node had committed. In a book, so will one whole node that the pool names as a holder. A salvage tries each bit of the salt against the head's own checksum.
+**Fix.** Enough whole seats will do, if every whole node names the same seats. In a book, so will one whole node that the pool names as a holder. Either way a whole log must reach all that the damaged one held, which [our first version forgot](bug-old-disks-vouch-for-a-damaged-log.md). A salvage tries each bit of the salt against the head's own checksum.
 
 Dropping the damage at once, as if the disk were lost, would be simpler. But a node that starts a moment later may have what it takes to repair the only copy.
 

@@ -12,6 +12,8 @@ Our first version also stopped a pool that lost power in its first moment, since
 
 The long simulation then stalled in 18 of 3,000 schedules. In each, a founder had restarted before it got its first entry, and so looked emptied. Its genesis record cannot tell that from a folder that was copied before the founding. So a founder counts as having lost entries only if the longest log has a batch of its own, and an empty log that has a term is not taken for emptied a second time. In one more schedule such a founder refused `--trust-disk`, as it does in 89deb96. The simulation's administrator now adds `--accept-loss` there, as the manual says.
 
+A second tester put back copies from before the last reboot. Their marks showed that, but the nodes said so only from their next start. They now say so at once.
+
 Having a sibling sync each entry before its seat acknowledges would prevent the loss. But it adds a sync to every clearance, and three seats could not clear flights without mirrors.
 
 **What remains.** A disk that is put back after a reboot does not know it. Nor does the rule cover a pool of one provider, where a node that has lost its disk looks like one that was just added.

@@ -100,7 +100,7 @@ func (m *Mender) Mend(roster *ledger.Roster, peers Peers, acceptLoss bool) (how 
 		if asked && !progressed {
 			break
 		}
-		p.reports = peers.Ask(Question{Through: m.wanted.Index})
+		p.reports = peers.Ask(Question{Through: cmp.Or(m.wanted.Index, m.lastCommit())})
 	}
 	if known {
 		if err := m.takeSnapshot(p, peers); err != nil {
@@ -111,7 +111,7 @@ func (m *Mender) Mend(roster *ledger.Roster, peers Peers, acceptLoss bool) (how 
 		}
 	}
 	switch {
-	case p.othersHoldAll(), p.seatsHoldAll(m.lastCommit()), p.holderHoldsAll(peers):
+	case m.mayDrop(p, peers):
 		return "what could not be repaired was dropped, since the other nodes hold all that was committed", m.savePrefix()
 	case acceptLoss:
 		return "what could not be repaired was dropped on an administrator's word, and may have been committed", m.savePrefix()
@@ -212,6 +212,23 @@ func (m *Mender) serves(at ledger.Point) bool {
 	return err == nil && at.Term >= state.Term
 }
 
+// mayDrop reports whether the other nodes hold all that was committed, so that this log may be cut short.
+//
+// A disk that was put back after a reboot takes itself for whole. So unless the log runs, some whole node must
+// also reach what this one had committed. Where the word of fewer nodes is taken, it must reach all that this one held.
+func (m *Mender) mayDrop(p poll, peers Peers) bool {
+	switch {
+	case p.believes(func(r *Report) bool { return r.Fresh }):
+		return true
+	case p.othersHoldAll():
+		return p.anyReaches(m.lastCommit())
+	case !p.anyReaches(m.lastHeld()):
+		return false
+	}
+	// Each holder of a book has every committed entry.
+	return p.seatsHoldAll() || slices.ContainsFunc(peers.Holders(), func(node string) bool { return p.reports[node].reaches(m.lastHeld()) })
+}
+
 // OthersHoldAll reports whether peers' reports show that this node's copy of the log is not needed.
 func (h *Host) OthersHoldAll(roster *ledger.Roster, reports map[string]*Report) bool {
 	return poll{notary: h.Notary, roster: roster, reports: reports}.othersHoldAll()
@@ -238,10 +255,9 @@ func (p poll) othersHoldAll() bool {
 
 // seatsHoldAll is othersHoldAll for when mirrors are damaged or down, at so many parties that too few are wholly
 // undamaged. It takes enough undamaged seats to overlap every majority. Former seats with old disks must not pass
-// for them, so every undamaged node must name the same seats, by a log that has all that this node had committed.
-func (p poll) seatsHoldAll(commit uint64) bool {
+// for them, so every undamaged node must name the same seats.
+func (p poll) seatsHoldAll() bool {
 	var seats []string
-	var furthest uint64
 	for _, r := range p.reports {
 		switch {
 		case !r.Whole:
@@ -249,7 +265,7 @@ func (p poll) seatsHoldAll(commit uint64) bool {
 		case len(r.Seats) != len(p.roster.Parties), seats != nil && !slices.Equal(seats, r.Seats):
 			return false
 		}
-		seats, furthest = r.Seats, max(furthest, r.Last)
+		seats = r.Seats
 	}
 	whole := 0
 	for _, party := range p.roster.Parties {
@@ -257,16 +273,22 @@ func (p poll) seatsHoldAll(commit uint64) bool {
 			whole++
 		}
 	}
-	return whole > len(p.roster.Parties)-ledger.Majority(len(p.roster.Parties)) && furthest >= commit
-}
-
-// holderHoldsAll is othersHoldAll for a book, of which each holder has every committed entry.
-func (p poll) holderHoldsAll(peers Peers) bool {
-	anyWhole := p.parties(func(r *Report) bool { return r.Whole }) > 0
-	return anyWhole && slices.ContainsFunc(peers.Holders(), p.whole)
+	return whole > len(p.roster.Parties)-ledger.Majority(len(p.roster.Parties))
 }
 
 func (p poll) whole(node string) bool { return p.reports[node] != nil && p.reports[node].Whole }
+
+func (p poll) anyReaches(index uint64) bool {
+	return p.parties(func(r *Report) bool { return r.reaches(index) }) > 0
+}
+
+// lastHeld returns where the log ended, by the last record that can be read.
+func (m *Mender) lastHeld() uint64 {
+	if past := m.remains.Past; len(past) > 0 {
+		return max(past[len(past)-1].Head.Index, m.wanted.Index, m.lastCommit())
+	}
+	return m.lastCommit()
+}
 
 // lastCommit returns how much the node had committed, by the last state that can be read.
 func (m *Mender) lastCommit() uint64 {

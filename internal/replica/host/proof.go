@@ -72,8 +72,9 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 		if behind && !sameLog && h.store.CutTail() {
 			return nil, false, fmt.Errorf("%w: the last records in %s look torn, but the mark shows that they were synced", disk.ErrCorrupt, h.Dir)
 		}
-		h.lastWrite, state.Member, state.SoundIn, lacking = writeID{series: h.Rand.Uint64() | 1}, 0, 0, lacking || behind && !sameLog
+		h.lastWrite, state.Member, state.SoundIn = writeID{series: h.Rand.Uint64() | 1}, 0, 0
 		if len(mark) > 0 && !sameLog { // The mark does not merely lack proof: it shows that entries may be lost.
+			lacking = true
 			if err := h.store.SetPartial(true); err != nil {
 				return nil, false, err
 			}

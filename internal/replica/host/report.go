@@ -8,6 +8,7 @@ package host
 import (
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
@@ -68,6 +69,15 @@ func (h *Host) Report(q Question) *Report {
 		Whole: !h.store.Partial(), Last: last, Snapshot: h.snapshotPoint(), Fate: h.panics.fate(q.Panicked),
 		Entries: h.store.ReadBack(q.Through, reportBytes),
 	}
+}
+
+// reaches reports whether a report, which may be nil, is of a whole log that goes as far as an index.
+// Of release 89deb96, only the snapshot and the entries show that.
+func (r *Report) reaches(index uint64) bool {
+	if r == nil || !r.Whole {
+		return false
+	}
+	return max(r.Last, r.Snapshot.Index) >= index || slices.ContainsFunc(r.Entries, func(e disk.Entry) bool { return e.Index >= index })
 }
 
 // NoteSeats adds what the core's status says of the seats.

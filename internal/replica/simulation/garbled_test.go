@@ -72,3 +72,29 @@ func TestAGarbledNodeOfABookTakesTheWordOfOneHolder(t *testing.T) {
 		})
 	}
 }
+
+// A disk that is put back after a reboot takes itself for whole. The damaged node knows of later commits than that has.
+func TestOldDisksDoNotVouchForAGarbledLog(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		shape
+		down, old, late string
+	}{
+		"a book": {shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true}, "", "b", "c"},
+		"a pool": {five, "d e", "b c", "a1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newPatientPool(t, 1, c.shape)
+			copies, harmed := w.copyDisks(), w.byName["a0"]
+			powerOff(w.pick(c.down))
+			w.run(3 * time.Second)
+			w.cutPower()
+			w.run(time.Second)
+			copies.putBack(w.pick(c.old)...)
+			harmed.garbleSpare()
+			start(allBut(w.all, w.pick(c.late)...))
+			w.requireNoService(8 * time.Second)
+			require.NotNil(t, harmed.mender)
+		})
+	}
+}

@@ -78,3 +78,19 @@ func TestAFounderThatWasCutOffFromTheStartHasLostNothing(t *testing.T) {
 	w.startAll()
 	w.requireWhole()
 }
+
+func TestSeatsWhoseMarksShowDisksFromBeforeARebootWaitToo(t *testing.T) {
+	w := newPatientPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	copies, lost := w.copyDisks(), w.pick("a b")
+	start(w.cutPower())
+	w.requireWhole()
+	w.stopParty("c")
+	w.requireProgress(10*time.Second, lost)
+	w.stopParty("a")
+	w.stopParty("b")
+	w.run(time.Second)
+	copies.putBack(lost...)
+	w.startAll()
+	w.requireNoService(8 * time.Second)
+	require.Contains(t, lost[0].status().Waiting, "--accept-loss")
+}
