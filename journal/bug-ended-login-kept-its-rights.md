@@ -12,4 +12,4 @@ At first this failed on real processes. The book of a new pool began at version 
 
 **Cost.** It waits for pool version 5. Narrowing the logins replaces the passes of operators who never used one. A new flight costs one more read of the local book, and a login's answer with a pass waits for the book as a credential's does.
 
-**Test.** `TestEveryEndOfAccessEndsAllThatItsCallerLeftBehind` crosses ten ends of access with a pass, an end secret, a webhook, a stream and a read under way. Expiry and suspension are not among them, since both leave a drone its pass. The other tests of that file cover version 4.
+**Test.** `TestEveryEndOfAccessEndsAllThatItsCallerLeftBehind` crosses eleven ends of access with a pass, an end secret, a webhook, a stream and a read under way. Expiry and suspension are not among them, since both leave a drone its pass. The other tests of that file cover version 4.

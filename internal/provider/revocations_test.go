@@ -33,6 +33,7 @@ func TestACredentialThatWasRevokedSinceItsBackupCannotBeConfirmed(t *testing.T) 
 		require.NoError(w, err)
 		saved := w.backUp(a)
 		require.NoError(w, a.Revoke(w.ctx(), admin, leaked.ID))
+		require.FileExists(w, filepath.Join(folder, "revoked-credentials"), "the book may be lost just after the answer")
 		w.foundBook(a)
 		w.keepRevocations(a, folder)
 		w.restore(a, saved)
@@ -97,6 +98,7 @@ func TestADamagedListOfSuspensionsSuspendsNobodyElse(t *testing.T) {
 			w.inFolder(a, folder)
 			require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "fleet-1", client.OperatorSettings{Suspended: true})))
 			w.wait(time.Second)
+			require.NoError(w, a.Backups.Use(w.ctx()))
 			sound, err := os.ReadFile(path)
 			require.NoError(w, err)
 			require.NoError(w, os.WriteFile(path, bytes.Replace(sound, []byte("fleet-1"), []byte(damage), 1), 0o600))
@@ -118,5 +120,21 @@ func TestTheBookOfANewPoolServesNobodyByEarlierRules(t *testing.T) {
 		a.Reconfigure(w, func(c *provider.Config) { c.FirstVersion = versions.Newest })
 		w.loseBook(a, "")
 		require.Equal(w, versions.Newest, a.Book.PoolVersion())
+	})
+}
+
+func TestAListThatAnEarlierReleaseHasRewrittenOutlastsARestore(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, folder := w.Node("alpha-1"), w.TempDir()
+		saved := w.backUp(a)
+		w.foundBook(a)
+		require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.json"), []byte(`{"acme":9}`), 0o600))
+		require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.sum"), []byte("sha256:stale"), 0o600))
+		w.inFolder(a, folder)
+		w.restore(a, saved)
+		w.wait(time.Second)
+		acme, err := a.LocalOperator("acme")
+		require.NoError(w, err)
+		require.True(w, acme.Suspended)
 	})
 }

@@ -42,6 +42,8 @@ type aside struct {
 	suspended map[string]uint64
 	// unproved says that the file lacks its checksum, and must be written again.
 	unproved bool
+	// doubted says that it fails a checksum that it has. It is damaged, or else 89deb96 has written it since.
+	doubted bool
 	// recalled is the era of the book (package backup) in which it was last given what the folder says, or 0.
 	recalled atomic.Uint64
 	// changed is set if the book's suspensions may differ from the file's.
@@ -69,10 +71,12 @@ func (a *aside) open(folder string, cuts *Cuts, logger *slog.Logger) error {
 	// One flipped bit turns fleet-1 into fleet-3, who would then be suspended at every node. A list of 89deb96 has no checksum yet.
 	sum, err := os.ReadFile(filepath.Join(folder, suspendedSumFile))
 	a.unproved = string(sum) != hashText(sha256.Sum256(text))
-	damaged := a.unproved && !errors.Is(err, os.ErrNotExist)
-	if damaged || json.Unmarshal(text, &a.suspended) != nil {
-		logger.Warn(suspendedFile + " fails its check, so it is ignored, and written again from the book")
-		a.suspended = nil
+	a.doubted = a.unproved && !errors.Is(err, os.ErrNotExist)
+	if json.Unmarshal(text, &a.suspended) != nil {
+		a.suspended, a.doubted = nil, true
+	}
+	if a.doubted {
+		logger.Warn(suspendedFile + " fails its check, so it counts only if the book has lost writes")
 	}
 	return nil
 }
@@ -121,7 +125,7 @@ func (g *Gate) saveSuspended() error {
 		return err
 	}
 	text, _ := json.Marshal(names) // It holds only strings and numbers.
-	a.suspended = names
+	a.suspended, a.doubted = names, false
 	err = errors.Join(
 		durable.WriteFile(filepath.Join(a.folder, suspendedFile), text),
 		durable.WriteFile(filepath.Join(a.folder, suspendedSumFile), []byte(hashText(sha256.Sum256(text)))))
@@ -163,7 +167,11 @@ func (g *Gate) settleAside(ctx context.Context) error {
 func (g *Gate) recallAside(ctx context.Context) error {
 	cuts := g.aside.cuts.names()
 	cut := len(cuts) > 0
-	for name, revision := range g.aside.suspended {
+	suspended := g.aside.suspended
+	if g.aside.doubted && !cut && g.backups.IsUsed() { // A sound book knows better.
+		suspended = nil
+	}
+	for name, revision := range suspended {
 		err := g.logs.RetryBook(ctx, func() (book.Txn, error) {
 			key := operatorPrefix + name
 			was, found, err := g.book.Get(key)

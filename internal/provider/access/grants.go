@@ -93,7 +93,7 @@ func (g *Gate) checkLogin(grant Grant) error {
 		return badLogin("this provider does not now take its issuer's")
 	case grant.Terms == "":
 		return g.checkLoginOfVersion4()
-	case termsOf(logins) != grant.Terms, !letsWrite(logins, grant.Role):
+	case termsOf(logins, grant.Role) != grant.Terms, !letsWrite(logins, grant.Role):
 		return errLoginEnded
 	}
 	return nil

@@ -168,7 +168,7 @@ func (g *Gate) login(token string) (Caller, error) {
 	user, _ := claims["sub"].(string)
 	return Caller{
 		Operator: name, MaxPriority: role.MaxPriority, Authority: role.Authority, ReadOnly: role.ReadOnly, Custody: role.Custody, until: until.UnixMicro(),
-		grant: &Grant{Issuer: l.Issuer, User: shortHash(cmp.Or(user, token)), Role: role.Name, Terms: termsOf(l)},
+		grant: &Grant{Issuer: l.Issuer, User: shortHash(cmp.Or(user, token)), Role: role.Name, Terms: termsOf(l, role.Name)},
 	}, nil
 }
 

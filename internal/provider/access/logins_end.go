@@ -15,10 +15,18 @@ import (
 	"github.com/airpact/airpact/internal/provider/fail"
 )
 
-// termsOf stands for the settings that say which tokens are taken, and how they are read.
-// It leaves out the keys' address, which moves with no change of who may log in.
-func termsOf(l client.Logins) string {
-	return shortHash(fmt.Sprintf("%q %q %q %q %t", l.Issuer, l.Audience, l.OperatorClaim, l.RolesClaim, l.IDTokens))
+// termsOf stands for the settings that say which tokens are taken with a role, and how they are read. A token's first
+// role decides, so the read-only roles ahead count too. The keys' address does not: it moves with no change of who may log in.
+func termsOf(l client.Logins, role string) string {
+	var ahead []string
+	place := slices.IndexFunc(l.Roles, func(r client.Role) bool { return r.Name == role })
+	for _, r := range l.Roles[:max(place, 0)] {
+		if r.ReadOnly {
+			ahead = append(ahead, r.Name)
+		}
+	}
+	slices.Sort(ahead)
+	return shortHash(fmt.Sprintf("%q %q %q %q %t %q", l.Issuer, l.Audience, l.OperatorClaim, l.RolesClaim, l.IDTokens, ahead))
 }
 
 func shortHash(text string) string {
@@ -34,15 +42,11 @@ func letsWrite(l client.Logins, role string) bool {
 
 // narrows reports whether some login that could read passes under was may be unable to under next.
 func narrows(was, next client.Logins) bool {
-	switch {
-	case was.Issuer == "":
-		return false
-	case termsOf(was) != termsOf(next):
-		return true
-	case len(was.Roles) == 0:
-		return !letsWrite(next, "")
+	isEnded := func(r client.Role) bool {
+		isKept := letsWrite(next, r.Name) && termsOf(next, r.Name) == termsOf(was, r.Name)
+		return letsWrite(was, r.Name) && !isKept
 	}
-	return slices.ContainsFunc(was.Roles, func(r client.Role) bool { return letsWrite(was, r.Name) && !letsWrite(next, r.Name) })
+	return was.Issuer != "" && (isEnded(client.Role{}) || slices.ContainsFunc(was.Roles, isEnded))
 }
 
 // saveLogins writes the settings. If they shut anyone out, it orders new seals as a revocation does.

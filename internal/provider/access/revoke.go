@@ -46,6 +46,7 @@ func (g *Gate) Revoke(ctx context.Context, c Caller, id string) error {
 	if err != nil {
 		return err
 	}
+	_ = g.revocations.advance(written, id) // The book has it, and keepRevocations tries again.
 	return g.seals.Finish(ctx, awaited...)
 }
 

@@ -58,7 +58,7 @@ func (s *stay) setLogins(edit func(*client.Logins)) {
 
 func (s *stay) logIn(user string) string {
 	token, err := s.issuer.Keypair.SignJWT(jwt.MapClaims{
-		"iss": s.issuer.Issuer(), "aud": "airpact", "sub": user, "org": "acme", "roles": []string{"contractor"}, "exp": time.Now().Add(time.Hour).Unix(),
+		"iss": s.issuer.Issuer(), "aud": "airpact", "sub": user, "org": "acme", "roles": []string{"contractor", "auditor"}, "exp": time.Now().Add(time.Hour).Unix(),
 	})
 	require.NoError(s, err)
 	return token
@@ -138,11 +138,14 @@ func TestEveryEndOfAccessEndsAllThatItsCallerLeftBehind(t *testing.T) {
 		enter func(*stay) string
 		end   func(*stay)
 	}{
-		"a revocation":           {withIssued, byRevocation},
-		"a rotation":             {withBuiltIn, byRotation},
-		"logins are off":         {withLogin, byLogins(func(l *client.Logins) { *l = client.Logins{} })},
-		"a role is withdrawn":    {withLogin, byLogins(func(l *client.Logins) { l.Roles = l.Roles[:1] })},
-		"a role is read-only":    {withLogin, byLogins(func(l *client.Logins) { l.Roles[1].ReadOnly = true })},
+		"a revocation":        {withIssued, byRevocation},
+		"a rotation":          {withBuiltIn, byRotation},
+		"logins are off":      {withLogin, byLogins(func(l *client.Logins) { *l = client.Logins{} })},
+		"a role is withdrawn": {withLogin, byLogins(func(l *client.Logins) { l.Roles = l.Roles[:1] })},
+		"a role is read-only": {withLogin, byLogins(func(l *client.Logins) { l.Roles[1].ReadOnly = true })},
+		"a read-only role is put first": {withLogin, byLogins(func(l *client.Logins) {
+			l.Roles = slices.Insert(l.Roles, 0, client.Role{Name: "auditor", ReadOnly: true})
+		})},
 		"another audience":       {withLogin, byLogins(func(l *client.Logins) { l.Audience = "other" })},
 		"another claim":          {withLogin, byLogins(func(l *client.Logins) { l.OperatorClaim = "sub" })},
 		"a restore, if issued":   {withIssued, byRestore},
