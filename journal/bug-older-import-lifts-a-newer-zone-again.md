@@ -11,3 +11,5 @@
 **Tests.** `TestAnOlderImportUndoesNoLaterChange` and `TestAnImportThatNamesNoEditionOnlyAdds`, at both pool versions. Fault runs race an import against an older import or lift, and the checker demands that neither undoes the other.
 
 Four tests of the guesses went with them. `TestANewerImportOutlastsAnOlderOneThatFinishesFirst` became `TestAnImportThatOnlyAddsLosesNoRace` and a known issue.
+
+**A hole that a test of the fix found.** A colleague put a lifted zone back by hand, under its id and wider. That restriction is outside the set, so an older file counted as only adding, and shrank it. No edition can stand for such a restriction, so an import now replaces none, and gets 400. From pool version 5 the index checks that too, for one that is published while the zones are staged. `TestAnImportReplacesNoRestrictionOutsideItsSet` shows both.

@@ -27,6 +27,8 @@ type difference struct {
 	lifts, strangers []index.ID
 	// changes are what the switch is expected to report.
 	changes []index.ZoneChange
+	// clash refuses the file, if a restriction outside the set has the id of one of its zones.
+	clash error
 	// told has every zone of the file, as unchanged or skipped.
 	told []client.ImportedZone
 }
@@ -73,6 +75,8 @@ func (m *Import) compare(file *geozone.File) *difference {
 		case zone.Plan == nil:
 			diff.told = append(diff.told, client.ImportedZone{Zone: name, Change: client.ZoneSkipped, Notes: zone.Notes})
 			continue
+		case old == nil && m.isOutsideSet(id):
+			diff.clash = invalid("file", "has the zone %s, whose id a restriction outside the set has taken; publish that under a new id, and lift %s", name, id)
 		case old == nil, !isZone(old, zone.Plan, notice), stranger && len(old.Notice.Admits) > 0:
 			commit := m.restriction(m.authority, id, index.Token{}, zone.Plan, notice)
 			diff.stages = append(diff.stages, &index.Stage{Authority: m.authority, ID: id, Fingerprint: commit.Fingerprint, Notice: commit.Notice, Plan: zone.Plan})
@@ -89,6 +93,12 @@ func (m *Import) compare(file *geozone.File) *difference {
 		diff.changes = append(diff.changes, index.ZoneChange{ID: id, Zone: gone[id].Notice.Zone, Was: true})
 	}
 	return diff
+}
+
+// isOutsideSet reports whether id is a restriction that no edition stands for, as when a lifted zone has been put back by hand.
+func (m *Import) isOutsideSet(id index.ID) bool {
+	e := m.index.Get(id)
+	return e != nil && e.Authority == m.authority && e.Set() != m.set
 }
 
 // isZone reports whether e has a plan and a notice, whatever it admits.

@@ -123,7 +123,7 @@ func (m *Import) Try(ctx context.Context, caller Standing, file *geozone.File) (
 		return nil, err
 	}
 	diff := m.compare(file)
-	err := diff.checkDate(file)
+	err := cmp.Or(diff.clash, diff.checkDate(file))
 	if m.replaces != "" {
 		err = cmp.Or(err, diff.checkEdition(m.replaces))
 	}
@@ -157,7 +157,7 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		if _, firstTried := attempts.CallOf(ctx); m.forgotten != nil && diff.from.Since > firstTried {
 			return nil, m.forgotten
 		}
-		if err := cmp.Or(diff.checkDate(file), diff.checkEdition(m.replaces)); err != nil {
+		if err := cmp.Or(diff.clash, diff.checkDate(file), diff.checkEdition(m.replaces)); err != nil {
 			return nil, err
 		}
 		switch v, err := m.switchTo(ctx, caller, diff); {

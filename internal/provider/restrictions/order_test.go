@@ -156,3 +156,24 @@ func TestARepeatThatItsNodeHasForgottenUndoesNothing(t *testing.T) {
 		w.holds(newer)
 	})
 }
+
+// A zone has been lifted, and a colleague puts it back by hand, under its id and elsewhere.
+func TestAnImportReplacesNoRestrictionOutsideItsSet(t *testing.T) {
+	for _, asItSwitches := range []bool{false, true} {
+		inPool(t, options{}, func(w world) {
+			w.imports(first)
+			id := w.zone("gone").ID
+			w.imports(edition{"a": 0.01, "b": 0.02})
+			putBack := func() {
+				_, _, err := w.far.Restrict(w.ctx(), admin, id, "", w.plan(0.08), index.Notice{})
+				assert.NoError(w, err)
+			}
+			if asItSwitches {
+				before[*index.Switch](w, providertest.Deliver, putBack)
+				putBack = nil
+			}
+			w.fails(http.StatusBadRequest, errorOf(sendFor(w.ctx(), w.near, "", w.file(first), putBack)))
+			require.Equal(w, w.plan(0.08).Volumes(), w.far.Index.Get(id).Plan.Volumes())
+		})
+	}
+}

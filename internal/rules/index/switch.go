@@ -194,6 +194,8 @@ func (e *edit) planZone(id ID, zone *Entry) *Verdict {
 		return notYours()
 	case was != nil && (was.Source != FromRaw || was.Authority != e.Authority): // Only a restriction has an authority.
 		return notYours()
+	case was != nil && was.Set() != e.Set && e.s.version() >= 5: // No edition of this set stands for it.
+		return because(Behind, "a restriction outside the set has the id of a zone: compare the file again")
 	case was != nil && was.Owner == e.account.id:
 		e.grown -= was.storedBytes()
 	}
