@@ -13,3 +13,5 @@ A new flight, and a change with no window, keep the documented rule that the pas
 **Cost.** Such a flight leaves up to 10 s later than it might. A change whose window does not reach the present gets 400.
 
 **Test.** `index.TestAWaitingFlightIsNotGivenATakeOffThatIsOver` and `index.TestTheKeyOfAMissedTakeOffIsThatOfItsNewTime`, at both versions. The index's model and the checker of fault runs both learned the least delay, and still demand the earliest slot from there.
+
+**A regression that a test of the fix found.** The first fix gave all of a request's plans the greatest of their least delays. So one missed take-off delayed an alternative that was clear as it stood, or got it refused. The checker had the same mistake. Each plan now has its own least delay: see `TestAMissedTakeOffDelaysOnlyItsOwnPlan` and `TestAMissedTakeOffYieldsToAPlanThatWaitsLess`.

@@ -235,7 +235,8 @@ func (j *judge) lists(sightings []uint32, f *flight) bool {
 
 // judgeWindow checks that one of c's plans was blocked at every delay under granted.
 func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, during span) {
-	p, least := prepare(asked), leastDelay(f, c, granted, during)
+	p := prepare(asked)
+	least := leastDelay(f, c, p, granted, during)
 	clearAt := w.firstClear(f, p, c.Ask.Priority, least, granted, during)
 	switch {
 	case clearAt >= granted:
@@ -254,19 +255,16 @@ func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, dur
 // takeOffStep is what the delay of a missed take-off is rounded up to.
 const takeOffStep = 10_000_000
 
-// leastDelay is the greatest delay, up to granted, from which c's window can have been searched. It is 0 unless
-// the flight is being changed to a plan whose first volume may be over. Such a plan is moved to the present.
-func leastDelay(f *flight, c *call, granted int64, during span) (least int64) {
+// leastDelay is the greatest delay, up to granted, from which c's window can have been searched for p. It is 0 unless
+// the flight is being changed, and p's first volume may be over. Such a plan is moved to the present.
+func leastDelay(f *flight, c *call, p *solids, granted int64, during span) (least int64) {
 	changes := func(other *call) bool { return other.Verb == verbPut && other.IfMatch != "" && other.Ask.same(c.Ask) }
 	if !slices.ContainsFunc(f.calls, changes) { // c may be a change's repeat, with no token.
 		return 0
 	}
 	now := during.to + expirySlack
-	for _, asked := range c.Ask.plans() {
-		p := prepare(asked)
-		if slices.ContainsFunc(p.all, func(v solid) bool { return v.End <= now && v.Start == p.start() }) {
-			least = max(least, (now-p.start()+takeOffStep-1)/takeOffStep*takeOffStep)
-		}
+	if slices.ContainsFunc(p.all, func(v solid) bool { return v.End <= now && v.Start == p.start() }) {
+		least = (now - p.start() + takeOffStep - 1) / takeOffStep * takeOffStep
 	}
 	if min(least, granted) >= c.Ask.Window {
 		return c.Ask.Window

@@ -114,7 +114,8 @@ type choice struct {
 	party    string
 	eligible uint32
 	options  []option
-	window   int64
+	// least is the least delay that any option may have, and window the greatest.
+	least, window int64
 	// tried is how many options the last search made, and rules are those that it went by.
 	tried int
 	rules *rules
@@ -127,12 +128,13 @@ type option struct {
 }
 
 // newChoice asks of each eligible plan what r asks.
-func newChoice(c *Commit, party string, eligible uint32, r request) *choice {
-	ch := &choice{party: party, eligible: eligible, window: r.window}
+func newChoice(s *state, c *Commit, party string, eligible uint32, r request) *choice {
+	ch := &choice{party: party, eligible: eligible, least: geo.Forever, window: r.window}
 	for n, p := range c.Plans() {
 		r.asked = p
 		if eligible&(1<<n) != 0 {
-			ch.options = append(ch.options, option{&survey{request: r}, n})
+			r.from = c.leastDelay(s, &r)
+			ch.options, ch.least = append(ch.options, option{&survey{request: r}, n}), min(ch.least, r.from)
 		}
 	}
 	return ch
@@ -143,7 +145,7 @@ func (ch *choice) search(s *state, m *geo.Meter) {
 	for _, o := range ch.options {
 		ch.tried, o.window = ch.tried+1, o.from
 		o.search(s, m)
-		if m.Over() || ch.clears(o) {
+		if m.Over() || o.from == ch.least && ch.clears(o) {
 			return
 		}
 	}

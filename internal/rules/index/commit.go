@@ -100,20 +100,18 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 		begun = s.begunBy(f.appendPlans(make([]*geo.Plan, 0, 1))...)
 	}
 	if changed := r.rivalry.set(s, f.Priority, plain, old); changed || f.survey == nil || begun != r.begun {
-		r.from, r.window = f.From, f.Window
+		r.begun, r.window = begun, f.Window
 		if r.rivalry.underWay {
-			r.from, r.window = 0, 0
-		} else if r.rivalry.booked != nil && s.version() >= 5 {
-			r.from = f.leastDelayToTakeOff(begun)
+			r.window = 0
 		}
-		r.begun = begun
+		r.from = f.leastDelay(s, &r)
 		f.survey, f.choice = &survey{request: r}, nil
 	}
 	if len(f.Alternatives) == 0 {
 		return
 	}
 	if eligible := f.eligible(old, present); f.choice == nil || f.choice.eligible != eligible {
-		f.choice = newChoice(f.Commit, f.party, eligible, f.survey.request)
+		f.choice = newChoice(s, f.Commit, f.party, eligible, f.survey.request)
 	}
 }
 

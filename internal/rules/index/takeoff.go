@@ -24,16 +24,18 @@ func (c *Commit) waitsToTakeOff(s *state, old *Entry) bool {
 	return c.Window > 0 && !old.underWay(s.shownPresent.Load())
 }
 
-// leastDelayToTakeOff returns the delay from which to search for a flight that waitsToTakeOff. begun is as in a request.
+// leastDelay returns the delay from which to search for the plan that r asks for.
 //
 // An order has queued for its pad, the pad is closed, and the order is sent again with the time that it first asked for. The past
 // blocks nobody, so with no delay it would be clear, although its drone stands in the restriction. So a take-off that is over moves to now.
-func (c *Commit) leastDelayToTakeOff(begun int64) int64 {
-	least := c.From
-	for _, p := range c.Plans() {
-		least = max(least, delayToTakeOff(p, c.From, begun))
+func (c *Commit) leastDelay(s *state, r *request) int64 {
+	switch {
+	case r.rivalry.underWay:
+		return 0
+	case r.rivalry.booked == nil || s.version() < 5:
+		return c.From
 	}
-	return min(least, c.Window)
+	return min(max(c.From, delayToTakeOff(r.asked, c.From, r.begun)), c.Window)
 }
 
 // delayToTakeOff returns from, unless p's take-off is over at that delay.

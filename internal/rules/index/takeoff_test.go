@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 func TestAPostponedFlightIsCheckedAgainBeforeItTakesOff(t *testing.T) {
@@ -54,4 +55,29 @@ func TestTheKeyOfAMissedTakeOffIsThatOfItsNewTime(t *testing.T) {
 		change.Key = p.Key(change)
 		require.Equal(t, gated, p.must(Done, "a", change).Delay == minute)
 	})
+}
+
+func TestAMissedTakeOffDelaysOnlyItsOwnPlan(t *testing.T) {
+	missed, later := plan(pad(0, 20*second), disc(3000, 1000, 30, 20*second, 2*minute)), plan(pad(10*minute, 11*minute))
+	for n, plans := range [][2]*geo.Plan{{later, missed}, {missed, later}} {
+		p := newPool(t)
+		f := p.file("a", flight("order", pad(hour, 2*hour)))
+		p.tick(minute)
+		change := flight("order", plans[0].Volumes()...).window(hour).over(f)
+		change.Alternatives = []Alternative{{Plan: plans[1]}}
+		for _, v := range []*Verdict{p.Check("a", change), p.must(Done, "a", change)} {
+			require.Equal(t, n, v.Alternative)
+			require.Zero(t, v.Delay)
+		}
+	}
+}
+
+func TestAMissedTakeOffYieldsToAPlanThatWaitsLess(t *testing.T) {
+	p := newPool(t)
+	f := p.file("a", flight("order", pad(hour, 2*hour)))
+	p.file("b", flight("ahead", pad(9*minute, 10*minute+5*second)))
+	p.tick(minute)
+	change := flight("order", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 2*minute)).window(hour).over(f)
+	change.Alternatives = []Alternative{{Plan: plan(pad(10*minute, 11*minute))}}
+	require.EqualValues(t, 5*second, p.must(Done, "a", change).Delay)
 }
