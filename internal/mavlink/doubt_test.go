@@ -89,6 +89,17 @@ func TestADroneWhoseFixIsCorrectedIsStillReported(t *testing.T) {
 	}
 }
 
+func TestADroneThatIsTakenForAnotherInTheAirIsDeclared(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.takeOff()
+		defer r.spare(r.booted.Add(time.Minute))()
+		r.northM -= 250
+		r.stay(22)
+		require.Equal(r, client.StateNonconforming, r.flight.State)
+	})
+}
+
 func TestOfTwoDronesThatHaveNotFlownNeitherIsBelieved(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.run(Bridge{})

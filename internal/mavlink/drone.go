@@ -238,6 +238,11 @@ func (d *drone) mayBeAloft(now time.Time) bool {
 	return now.Sub(d.armedAt) <= patience
 }
 
+// armedButDisowned reports whether an armed drone is heard, while the newest position is taken for a second drone's.
+func (d *drone) armedButDisowned(now time.Time) bool {
+	return d.doubt == twoDrones && now.Sub(d.armedAt) <= patience
+}
+
 // parked reports whether the drone has flown, and is known to stand disarmed on the ground now.
 func (d *drone) parked(now time.Time) bool {
 	switch {

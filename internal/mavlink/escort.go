@@ -124,6 +124,7 @@ func (e *escort) report(ctx context.Context) {
 //
 // The pool raises a hazard by itself when reports from the air stop. But silence from a drone that it last
 // saw on the ground, or never saw, tells it nothing, and the flight would expire with its drone in the air.
+// Nor do we wait for the pool while an armed drone gives sound positions that we take for another's.
 // A hazard also lapses, so it is renewed for as long as the autopilot is heard.
 func (e *escort) protect(ctx context.Context) {
 	now := time.Now()
@@ -154,7 +155,7 @@ func (e *escort) declarationWait(now time.Time) (wait time.Duration, needed bool
 	}
 	switch e.flight.State {
 	case client.StateActivated:
-		return declareAfter, !e.knownAloft
+		return declareAfter, !e.knownAloft || e.drone.armedButDisowned(now)
 	case client.StateNonconforming, client.StateContingent:
 		return renewEvery, now.Sub(e.heardAt) <= lostAfter/2
 	}
