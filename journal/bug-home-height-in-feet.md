@@ -8,6 +8,6 @@
 
 **Fix.** The route is planned for each unit, and both sets of volumes are reserved. Asking for `takeoff_elevation_m` would refuse every such file where there are no tiles. One range for both would hold all the sky between them.
 
-**Cost.** Twice the volumes and the planning, where neither the ground nor the take-off is given. Only the reading in metres has pads.
+**Cost.** Twice the volumes and the planning, where neither the ground nor the take-off is given. Only the reading in metres has pads. A mission of over about 2,000 volumes cannot have both, so it is asked for `takeoff_elevation_m`.
 
-**Test.** `TestAHomeMayBeInFeet`.
+**Test.** `TestAHomeMayBeInFeet` and `TestAMissionTooLongForBothUnitsAsksForItsTakeOff`.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -69,6 +71,48 @@ func TestMavlinkFliesAFlightWhileANodeIsKilled(t *testing.T) {
 		return slices.Contains(events, "ended")
 	})
 	require.NotContains(t, events, "nonconforming")
+}
+
+func TestMavlinkOutlivesTheReaderOfItsOutput(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:1]})
+	home := p.Describe().Providers[0]
+	sky := operator(t, home)
+	plan := []client.Volume{{
+		Circle: &client.Circle{Center: client.LngLat{-97.05, 38.5}, RadiusM: 60}, FloorM: 395, CeilingM: 440,
+		Datum: &client.Datum{Above: client.AboveSeaLevel}, Start: time.Now(), End: departure.Add(time.Hour),
+	}}
+	_, err := sky.File(patient(t), "parcel", client.FlightRequest{Volumes: plan})
+	require.NoError(t, err)
+	_, err = sky.Activate(patient(t), "parcel")
+	require.NoError(t, err)
+
+	reader, output, err := os.Pipe()
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	defer output.Close()
+	a := newAutopilot(t)
+	bridge := exec.Command(binary(t), "mavlink", "7=parcel", "--dir", p.Dir, "--link", "udpout:"+a.socket.LocalAddr().String())
+	bridge.Stdout = output
+	require.NoError(t, bridge.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- bridge.Wait() }()
+	t.Cleanup(func() {
+		_ = bridge.Process.Kill() // It may have died already.
+		t.Log("the command ended with:", <-exited)
+	})
+	hoverUntil := func(what string, done func() bool) {
+		a.stayUntil(38.5, 30, what, func() bool { return len(exited) > 0 || done() })
+		require.Empty(t, exited, what)
+	}
+	hoverUntil("it is reported", func() bool {
+		_, err := sky.Position(patient(t), "parcel")
+		return err == nil
+	})
+	_, err = sky.WithToken(home.Credentials.Emergency).File(patient(t), "rescue", client.FlightRequest{Volumes: plan, Priority: 50})
+	require.NoError(t, err)
+	hoverUntil("the pilot hears of the flag", a.flagged.Load)
 }
 
 // autopilot answers whoever calls it, and packs each round of its frames into one datagram.

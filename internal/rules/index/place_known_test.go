@@ -32,3 +32,13 @@ func TestKnownIssueAFalseFirstFixKeepsATrueDroneInDoubt(t *testing.T) {
 	}
 	known.Issue(t, p.Get(f.ID).State == Activated, "20 true reports do not outweigh one false fix")
 }
+
+func TestKnownIssueADroneThatIsSwitchedOffAsItLandsGetsAHazard(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	p.report(f, 1000, 5, 0, false)
+	p.tick(second)
+	p.report(f, 1000, 5, second, true)
+	p.tick(3 * minute)
+	known.Issue(t, len(p.Hazards(f.ID)) == 0, "a drone that said `ground` once and was switched off has a hazard")
+}

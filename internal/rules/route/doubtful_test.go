@@ -66,6 +66,20 @@ func TestAHomeMayBeInFeet(t *testing.T) {
 	checkSightings(t, r, []sighting{inFeet}, []sighting{inMetres})
 }
 
+func TestAMissionTooLongForBothUnitsAsksForItsTakeOff(t *testing.T) {
+	items := []string{takeOff}
+	for k := 1.0; k <= geo.MaxVolumes/2; k++ {
+		items = append(items, waypointAt(20*k, 40))
+	}
+	r := with(request(rows(append(items, landHere)...)), func(r *Request) { r.Aircraft, r.LandingElevationM = "copter", []float64{70, 110} })
+	_, err := planOf(r)
+	require.ErrorContains(t, err, "set takeoff_elevation_m (the file's home, at 250, may be in metres or feet")
+	r.TakeoffElevationM = new(250.0)
+	volumes, err := planOf(r)
+	require.NoError(t, err)
+	require.Greater(t, volumes.Len(), geo.MaxVolumes/2)
+}
+
 func TestARowZeroThatMayBeFlownIsRefused(t *testing.T) {
 	for row, want := range map[string]string{
 		"3 22 0 0 0 0 45 -93 100": "line 2 is row 0 and has command 22",
