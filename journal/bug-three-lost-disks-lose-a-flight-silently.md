@@ -10,7 +10,7 @@
 
 Our first version also stopped a pool that lost power in its first moment, since founders begin empty, and note that they have caught up a little after they vote. `TestAPoolReturnsFromLosingPowerAndADisk` found that. A start now takes a stored member id as proof that the seat had caught up.
 
-The long simulation then stalled in 18 of 3,000 schedules. In each, a founder had restarted before it got its first entry, and so looked emptied. Its genesis record cannot tell that from a folder that was copied before the founding. So a founder counts as having lost entries only if the longest log has a batch of its own, and an empty log that has a term is not taken for emptied a second time. In one more schedule such a founder refused `--trust-disk`, as it does in 89deb96. The simulation's administrator now adds `--accept-loss` there, as the manual says.
+The long simulation then stalled in 18 of 3,000 schedules. In each, a founder had restarted before it got its first entry, and so looked emptied. Its genesis record cannot tell that from a folder that was copied before the founding. So a founder counts as having lost entries only if the longest log has a batch of its own, and an empty log that has a term is not taken for emptied a second time. That also ended three schedules in which such a founder refused `--trust-disk`.
 
 A second tester put back copies from before the last reboot. Their marks showed that, but the nodes said so only from their next start. They now say so at once.
 

@@ -24,11 +24,15 @@ import (
 // longestRemoval allows for three syncs of a disk that is just short of hung.
 const longestRemoval = 10 * time.Second
 
+// removalRest is the least time between two waits for the removal of the same parties.
+const removalRest = 10 * time.Minute
+
 type removals struct {
-	// pending is the last change of the roster that only a bare majority held, as it first did at pendingAt.
+	// pending is the last change of the roster that only a bare majority held.
 	pending   ledger.Point
-	pendingAt time.Duration
-	forfeits  bool // it would forfeit the tier
+	leavers   []string      // those of the last removal that was waited for
+	pendingAt time.Duration // when that wait began
+	forfeits  bool          // it would forfeit the tier
 
 	own   *wire.Acknowledgement            // this seat's last
 	words map[string]*wire.Acknowledgement // each party's last, not yet checked
@@ -48,7 +52,13 @@ func (cm *commitRule) awaitedRemoval(held uint64) uint64 {
 		return 0
 	}
 	if e := cm.log.at(index); e.Point != r.pending {
-		r.pending, r.pendingAt, r.forfeits = e.Point, cm.now, cm.needsLeavers(cm.removedBy(e))
+		leavers := cm.removedBy(e)
+		r.pending, r.forfeits = e.Point, cm.needsLeavers(leavers)
+		// A signed removal that was refused can be sent again and again, and must not hold up the log each time.
+		repeats := slices.Equal(leavers, r.leavers) && cm.now-r.pendingAt < removalRest
+		if r.forfeits && !repeats {
+			r.leavers, r.pendingAt = leavers, cm.now
+		}
 	}
 	if !r.forfeits || cm.now-r.pendingAt > longestRemoval {
 		return 0

@@ -141,7 +141,6 @@ func (x *nemesis) vouchForDisks() {
 			continue
 		}
 		x.t.Log("the administrator trusts the disk of", n.name)
-		n.acceptLoss = n.host.Partial() && !x.damaged[n.party] // A founder that restarted before its first entry takes itself for emptied.
 		for _, m := range append(gone, n) {
 			m.crash(false)
 		}
@@ -153,7 +152,7 @@ func (x *nemesis) vouchForDisks() {
 		}
 		n.trustDisk = true
 		n.start()
-		n.trustedInDoubt, n.acceptLoss = false, false
+		n.trustedInDoubt = false
 	}
 }
 

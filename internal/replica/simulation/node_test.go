@@ -113,9 +113,6 @@ func (n *node) start() {
 		saved = n.saved.Version
 	}
 	boot.View.Position = x.Seq()
-	if n.acceptLoss && n.trustDisk {
-		boot.Lacking = false
-	}
 	p.core = core.New(core.Config{
 		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep, Witnessed: w.trusted,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestARemovalWaitsForSlowSeatsToCertifyIt(t *testing.T) {
@@ -111,5 +112,22 @@ func TestALiarCannotProveARemovalThatTheRemovedSeatNeverHeld(t *testing.T) {
 			w.requireMajorityOnly(honest)
 			require.Contains(t, honest.status().Waiting, "a successor")
 		})
+	}
+}
+
+// Version 4 refuses this removal, since it names no charter that it was judged on. It stays signed, so anyone can send it again.
+func TestARefusedRemovalThatIsSentAgainIsNotWaitedForAgain(t *testing.T) {
+	w := newPool(t, 1, inVersion4(shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond}))
+	slow, sender := w.followers()[0], w.followers()[1]
+	a := w.newest.Propose()
+	a.Charter.Providers = slices.DeleteFunc(a.Charter.Providers, func(p charter.Provider) bool { return p.ID == slow.party })
+	for _, p := range w.newest.Providers {
+		a.Sign(p.ID, privateKey(p.ID))
+	}
+	slow.syncTakes = 2900 * time.Millisecond
+	for _, waits := range []bool{true, false} {
+		f := sender.submit(&index.Amend{Amendment: a})
+		require.Equal(t, !waits, w.runUntil(2*time.Second, func() bool { return f.took > 0 }))
+		w.run(12 * time.Second)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/versions"
 )
 
 // nemesis causes faults. It may crash, pause or cut off any number of nodes, but
@@ -180,9 +181,14 @@ var smallShapes = []shape{{parties: 1, nodes: 1}, {parties: 1, nodes: 2}, {parti
 
 // runSchedule also does each of more before every fault.
 func runSchedule(t *testing.T, seed uint64, verbose bool, more ...func(*nemesis)) *world {
+	return runScheduleIn(t, versions.Newest, seed, verbose, more...)
+}
+
+func runScheduleIn(t *testing.T, version versions.Pool, seed uint64, verbose bool, more ...func(*nemesis)) *world {
 	pick := rand.New(rand.NewPCG(seed, 1))
 	s := shapes[pick.IntN(len(shapes))]
 	s.roundTrip = []time.Duration{time.Millisecond, 30 * time.Millisecond}[pick.IntN(2)]
+	s.version = version
 	s.trusted = pick.IntN(3) == 0
 	gap := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[pick.IntN(3)]
 	governed := pick.IntN(2) == 0

@@ -200,3 +200,24 @@ func TestASeatPromisesOnlyNearATermThatARecoveryWouldHearOf(t *testing.T) {
 		require.Equal(t, i == 2, granted, "once %s has reached the term", name)
 	}
 }
+
+func TestAbsentSeatSchedulesInVersion4(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 100, func(t *testing.T, seed uint64) {
+		w := newPatientPool(t, seed, inVersion4(fifteen))
+		for range 2 {
+			w.loseASeatInAPowerCut(2)
+			clear(w.cut)
+			w.startAll()
+			w.requireWhole()
+		}
+	})
+}
+
+func TestSchedulesInVersion4(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 50, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runScheduleIn(t, 4, seed, false)
+	})
+}
