@@ -6,8 +6,8 @@
 
 **Cause:** The hazard was drawn round the first volume that was still open, which is that of the slowest flight. Any place then replaced it.
 
-**Fix:** From pool version 5 it is drawn round every open volume. The flight keeps that sky until it has a report that is surely later than the declaration.
+**Fix:** From pool version 5 it holds the open volumes, with up to eight cylinders along their first 5 km, and one where the drone has just said `ground`. The first fix drew a cylinder round each of 32 volumes. Independent testing closed 226 km² with that, and found that it missed a square's corners and a late drone's pad. The flight keeps that sky until it has a report that is surely later than the declaration.
 
-**Cost:** Such a hazard has up to 32 volumes. With more open volumes than that, they are spread evenly, and can leave gaps.
+**Cost:** Such a hazard holds up to 128 open volumes and 2,048 vertices, and leaves out the rest.
 
 **Test:** `index.TestADeclaredHazardHoldsEveryVolumeThatAnUnseenDroneShouldBeIn`, `index.TestALateFirstReportMovesNoDeclaredHazard`.

@@ -22,7 +22,8 @@ A drone that is first heard over 10 km from its plan keeps only its place. A fli
 |---|---|
 | Call it nonconforming unless its whole error is in the plan | A poor fix in a corridor would flag every flight within 500 m |
 | Grow the place, and leave it unbooked | Built, and set aside. By reading, it refuses the drone's own followers for 75 s, and a height above the ground is often that rough |
-| **Add a fringe, which blocks for as long as the plan's volume does** | Chosen |
+| Add a fringe, which blocks for as long as the plan's volume does | Built. With a plan in slices of 20 s, independent testing cleared a rival onto the drone from the next slice on |
+| **A fringe that blocks like any place, but lets followers pass if it adds only height** | Chosen. An error across that leaves the corridor does refuse followers |
 
 ## A cancelled drone
 

@@ -167,9 +167,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 
 // followLanding is follow after a report from the ground. Once that has freed every place, only a declaration keeps a hazard.
 func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
-	if r.entry.Places.Believed() != nil && e.Places.Believed() == nil { // It bears out the believed reports, so the jumps between were false.
-		e.Places = e.Places.without(func(p *Place) bool { return p.doubtedBefore(dated) })
-	}
+	e.dropFalseJumps(r.entry, dated)
 	if len(e.Places) == 0 && len(r.entry.Places) > 0 && !e.declared {
 		if drawn := s.indexHazard(e.ID); drawn.entry != nil {
 			s.close(drawn, Ended)
@@ -183,6 +181,13 @@ func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
 		e = s.restated(e, Activated)
 	}
 	return s.follow(r, e, nil, byIndex)
+}
+
+// dropFalseJumps is for a landing. One that frees old's believed places bears them out, so the jumps between were false.
+func (e *Entry) dropFalseJumps(old *Entry, dated int64) {
+	if old.Places.Believed() != nil && e.Places.Believed() == nil {
+		e.Places = e.Places.without(func(p *Place) bool { return p.doubtedBefore(dated) })
+	}
 }
 
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.

@@ -72,7 +72,7 @@ func (r Report) liesIn(p *geo.Plan, i int) bool {
 // judgeBlur gives a report from the air a fringe, unless the volume that it is in holds all its error.
 func (c *Sight) judgeBlur(plan *geo.Plan, r Report) {
 	copied := mayCopy(plan, c.Volumes)
-	fitsCylinder := r.blur.AcrossM <= heldAcrossM && r.blur.HeightM <= heldHeightM
+	fitsCylinder := r.blur.AcrossM <= NonconformingRadiusM-heldAcrossM && r.blur.HeightM <= HazardAboveM-altitudeStepM
 	isInVolume := c.Course == inPlan && !c.isInReplacedPlan()
 	if c.Blur = r.blur; isInVolume && copied {
 		c.Blur = r.spillFrom(plan, c.Volumes[0])
@@ -104,6 +104,11 @@ func (c *Sight) fringe(plan *geo.Plan) []geo.Volume {
 
 // isFringe reports whether a volume of the place's space is its fringe.
 func (p *Place) isFringe(i int) bool { return p.fringed && i == p.Space.Len()-1 }
+
+// mayFollow reports whether a volume can be the next to use the sky of a place whose fringe adds only height.
+func (p *Place) mayFollow(next geo.Extent) bool {
+	return next.Start >= p.due && level(next, p.Space.Extent(0)) && geo.SameOutline(p.Space, 0, p.Space, p.Space.Len()-1)
+}
 
 // wideFringe returns the place's fringe, if a hazard's cylinder may not hold it.
 func (p *Place) wideFringe() []geo.Volume {

@@ -43,7 +43,7 @@ func TestARoughReportKeepsEveryPositionThatItAllows(t *testing.T) {
 func TestAnErrorClosesNoMoreThanItMust(t *testing.T) {
 	p := newPool(t)
 	wide := p.fly("a", flight("wide", disc(9000, 1000, 1500, 0, hour)))
-	p.roughly(wide, 9000, 80, 30)
+	p.roughly(wide, 9000, 300, 30)
 	require.False(t, p.refusesEmergencyAt(9000, 50), "the plan holds all of the error")
 
 	f := p.fly("a", flight("f", pad(0, 30*second)))
@@ -53,4 +53,10 @@ func TestAnErrorClosesNoMoreThanItMust(t *testing.T) {
 	p.fly("b", flight("follower", pad(30*second, minute)))
 	p.tick(second)
 	require.False(t, p.roughly(f, 1010, 5, 72), "the place stands for it")
+}
+
+func TestAFringeBlocksPastTheEndOfItsVolume(t *testing.T) {
+	p := newPool(t)
+	p.roughly(p.fly("a", flight("f", pad(0, 10*second), pad(10*second, hour))), 1000, 400, 0)
+	p.must(Refused, "b", flight("onto", disc(1350, 1000, 10, 10*second, minute)))
 }

@@ -147,7 +147,7 @@ func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest 
 
 func (t *placeTest) booked(p *Place) bool { return p.since <= t.come && t.by < p.due }
 
-// mayBlock reports whether volume j of a place blocks a volume that overlaps it. A booked place's fringe does what its plan would, were that wider.
+// mayBlock reports whether volume j of a place blocks a volume that overlaps it. No plan holds a fringe, so that blocks even in a booked place.
 func (t *placeTest) mayBlock(p placed, j int, mine geo.Extent) bool {
 	switch {
 	case p.flight == t.self, p.begins > t.run:
@@ -155,7 +155,7 @@ func (t *placeTest) mayBlock(p placed, j int, mine geo.Extent) bool {
 	case t.before != 0 && p.seq >= t.before:
 		return false
 	case t.booked(p.Place):
-		return p.isFringe(j) && mine.Start < p.due
+		return p.isFringe(j) && !p.mayFollow(mine)
 	}
 	return true
 }

@@ -1,6 +1,10 @@
 package index
 
-import "github.com/airpact/airpact/internal/rules/geo"
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
 
 // A drone that sends no reports is declared off nominal. Its route allows it to be early or late, so it may be in any
 // volume that is open just then, and those can span kilometres. Its hazard therefore holds them all. The flight keeps that
@@ -9,18 +13,24 @@ import "github.com/airpact/airpact/internal/rules/geo"
 // presume adds where a drone with no place should be by now to where it has been presumed so far. drawn may be nil.
 func (s *state) presume(e, drawn *Entry) {
 	var volumes []geo.Volume
-	if drawn != nil {
-		volumes = drawn.Plan.Volumes()
+	if drawn != nil { // Only some are kept, or repeated declarations would gather any amount.
+		earlier := withRadius(drawn.Plan.Volumes(), NonconformingRadiusM)
+		planned := slices.DeleteFunc(slices.Clone(earlier), isCylinder)
+		cylinders := slices.DeleteFunc(earlier, func(v geo.Volume) bool { return !isCylinder(v) })
+		volumes = append(thinned(cylinders, maxPlaces), thinned(planned, MaxHazardVolumes)...)
 	}
-	volumes = appendUnlike(withRadius(volumes, NonconformingRadiusM), e.dueSpace(s.present())...)
-	volumes = volumes[max(0, len(volumes)-2*MaxHazardVolumes):]
+	if e.landing.dated > s.present()-LinkLife { // It may have left late, and still be over its pad.
+		volumes = appendUnlike(volumes, cylinder(e.landing.Point(), float64(e.landing.AltitudeM), NonconformingRadiusM))
+	}
+	volumes = appendUnlike(volumes, e.dueSpace(s.present())...)
 	for i := range volumes {
 		volumes[i].Start, volumes[i].End = 0, spaceSpan
 	}
 	e.presumed = sketchOf(volumes)
 }
 
-// dueSpace returns cylinders along the volumes that a drone should be in. One that is too wide for a cylinder is there itself, too.
+// dueSpace returns the volumes that a drone should be in, and cylinders along them. A plan of scattered
+// dots must not close a city, so the cylinders are few, and lie within HazardReachM of the first.
 func (e *Entry) dueSpace(present int64) []geo.Volume {
 	off := func(i int) int64 {
 		start, end := e.Plan.Times(i)
@@ -30,22 +40,25 @@ func (e *Entry) dueSpace(present int64) []geo.Volume {
 	for i := range e.Plan.Len() {
 		least = min(least, off(i))
 	}
-	var cylinders, wide []geo.Volume
+	var cylinders, open []geo.Volume
+	vertices := 0
 	for i := range e.Plan.Len() {
 		if off(i) > least {
 			continue
 		}
 		at := middleOf(e.Plan, i)
 		round := cylinder(at.Point(), float64(at.AltitudeM), NonconformingRadiusM)
-		if len(cylinders) == 0 || !nearlyAlike(round, cylinders[len(cylinders)-1]) {
+		if n := len(cylinders); n == 0 || !nearlyAlike(round, cylinders[n-1]) && geo.DistanceM(cylinders[0].Center, round.Center) <= HazardReachM {
 			cylinders = append(cylinders, round)
 		}
-		if v := e.Plan.Volume(i); !isSmall(e.Plan, i) && len(v.Polygon) <= placeVertices {
-			wide = append(wide, v)
+		switch v := e.Plan.Volume(i); {
+		case nearlyAlike(round, cylinders[0]) && e.Plan.Box(i).Fits(NonconformingRadiusM/2): // The first cylinder holds it.
+		case len(open) == flownVolumes, len(v.Polygon) > min(placeVertices, flownVertices-vertices):
+		default:
+			open, vertices = append(open, v), vertices+len(v.Polygon)
 		}
 	}
-	wide = thinned(wide, MaxHazardVolumes)
-	return append(thinned(cylinders, 2*MaxHazardVolumes-len(wide)), wide...)
+	return append(thinned(cylinders, maxPlaces), open...)
 }
 
 // thinned returns at most so many of some volumes, evenly spread from the first to the last.

@@ -42,3 +42,23 @@ func TestALateFirstReportMovesNoDeclaredHazard(t *testing.T) {
 		require.False(t, p.guards(f, 2300, 1000))
 	})
 }
+
+func TestADeclarationOverScatteredDotsClosesLittleMoreThanThose(t *testing.T) {
+	p := newPool(t)
+	dots := []geo.Volume{rectangle(1000, 1000, 900, 900, 0, minute)}
+	for n := range 31 {
+		dots = append(dots, disc(float64(4000+3000*n), 1000, 5, 0, minute))
+	}
+	f := p.fly("a", flight("f", dots...))
+	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming})
+	require.True(t, p.guards(f, 1010, 1010) && p.guards(f, 40_000, 1000))
+	require.False(t, p.guards(f, 40_100, 1000))
+}
+
+func TestADeclaredHazardHoldsThePadThatADroneHasJustReportedFrom(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(-minute, -20*second), disc(3000, 1000, 30, -20*second, hour)))
+	p.report(f, 1000, 0, 0, true)
+	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming})
+	require.True(t, p.guards(f, 1000, 1000) && p.guards(f, 3000, 1000))
+}

@@ -177,7 +177,9 @@ func (c *Sight) followTrail(s *state, party string, proved PassKey, old *Entry) 
 		return &Verdict{Outcome: Done}
 	}
 	e := c.freeing(s, old)
-	if c.Course != noCourse && !c.isStoodFor(e) {
+	if c.Course == noCourse {
+		e.dropFalseJumps(old, c.Dated)
+	} else if !c.isStoodFor(e) {
 		if v := c.addPlace(s, old, e, c.space(e.Plan)); v != nil {
 			return v
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -83,4 +84,23 @@ func TestATrailLapsesInSilenceAndNoReportsKeepItForEver(t *testing.T) {
 		}
 		require.NoError(t, p.Verify())
 	}
+}
+
+func TestACancelledDronesLandingDropsAFalseJump(t *testing.T) {
+	p := newPool(t)
+	f := p.cancelledUnheard(nil)
+	for n, xM := range []float64{1000, 5000, 1000} {
+		p.tick(int64(n) * second)
+		p.must(Done, "a", p.trailTo(f, xM, n == 2))
+	}
+	require.Empty(t, p.Hazards(f.ID))
+}
+
+func TestKnownIssueACancelledDroneInALongPolygonGetsItsHazardElsewhere(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", rectangle(900, 950, 30_000, 100, 0, hour)))
+	p.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
+	p.must(Done, "a", p.trailTo(f, 1000, false))
+	require.True(t, p.refusesAt(1000, 1000))
+	known.Issue(t, p.guards(f, 1000, 1000), "a drone in its own corridor has its hazard kilometres away")
 }
