@@ -11,3 +11,5 @@
 **Cost.** A probe every 0.75 s while it lasts.
 
 **Test.** `test_an_import_lasts_as_long_as_its_node_lives`, and its namesake in TypeScript.
+
+**A regression that a test of the fix found.** At first a refused probe counted as life, as in Go. But these sockets have no keep-alive, so an import whose link died silently never ended. The first failed probe now ends the renewals. See `test_an_import_is_tried_again_once_its_node_cannot_be_reached`.

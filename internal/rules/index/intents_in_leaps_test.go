@@ -3,6 +3,7 @@ package index
 import (
 	"testing"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/stretchr/testify/require"
 )
 
@@ -75,4 +76,17 @@ func TestAnAnswerThatMayComeAfterAStraysVolumeEndsKeepsOffIt(t *testing.T) {
 	ends := s.Present() - t0 + 3*second
 	s.strayIntent(ends)
 	s.must(Refused, "b", s.fresh(flight("rival", disc(2000, 2000, 30, ends, ends+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })))
+}
+
+func TestKnownIssueGoingContingentFreesAStraysLastSky(t *testing.T) {
+	s := newSeats(t)
+	stray := s.strayIntent(minute)
+	s.run(minute + 10*second)
+	require.True(t, s.refusesAt(2000, 2000))
+
+	c := flight("intent", pad(0, 30*minute)) // The volume that is over has been left out.
+	c.Kind, c.Source, c.Standard = Hazard, FromStandard, &Standard{State: Contingent, Token: Token{^stray.Token[0]}}
+	v := s.ApplyPrepared("a", s.PrepareCommand("a", s.fresh(c)))
+	require.True(t, v.Outcome.OK(), v.Reason)
+	known.Issue(t, s.refusesAt(2000, 2000), "a rival is cleared to where the drone was last said to be")
 }

@@ -165,3 +165,16 @@ class Outcomes(unittest.TestCase):
             await client(answer).request("PUT", "/v1/terms")
 
         simulate(call())
+
+    def test_an_import_is_tried_again_once_its_node_cannot_be_reached(self) -> None:
+        async def answer(request: httpx.Request) -> httpx.Response:
+            await asyncio.sleep(3600 if now() == 0 else 0)
+            if now() < 10:
+                raise httpx.ConnectError("")
+            return ok(request)
+
+        async def call() -> None:
+            await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            self.assertLess(now(), 30)
+
+        simulate(call())

@@ -83,8 +83,8 @@ export class Nodes {
     const setLimit = () => setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
     let limit = setLimit();
     const prolong = async (node: Node) => {
-      while (await sleep(ms / 8, done.signal)) {
-        await this.#probe(node, done.signal); // A refusal counts too, since a node that is stopping finishes its work.
+      // After a failed probe the work's connection may be dead, even if the node comes back.
+      while ((await sleep(ms / 8, done.signal)) && (await this.#probe(node, done.signal))) {
         clearTimeout(limit);
         if (!done.signal.aborted) limit = setLimit();
       }

@@ -194,3 +194,13 @@ await test("one expired certificate ends no tries at other nodes", async () => {
   };
   assert.ok((await simulate(new Client(threeNodes, "t", { fetch: send }).end("f"))) > 5000);
 });
+
+await test("an import is tried again once its node cannot be reached", async () => {
+  const began = Date.now();
+  const send: typeof fetch = async (_, init) => {
+    if (Date.now() === began) await wait(60_000, init?.signal);
+    if (Date.now() < began + 10_000) throw new TypeError("fetch failed");
+    return ok();
+  };
+  assert.ok((await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50)) < 30_000);
+});

@@ -89,11 +89,11 @@ class Nodes:
                 limit.reschedule(now())
 
         async def prolong() -> None:
-            while True:
+            # After a failed probe the work's connection may be dead, even if the node comes back.
+            await asyncio.sleep(seconds / 8)
+            while await self._probe(node) and not limit.expired():
+                limit.reschedule(now() + seconds)
                 await asyncio.sleep(seconds / 8)
-                await self._probe(node)  # A refusal counts too, since a node that is stopping finishes its work.
-                if not limit.expired():
-                    limit.reschedule(now() + seconds)
 
         async with asyncio.timeout(seconds) as limit:
             tasks = [asyncio.create_task(watch())] if len(self.all) > 1 else []
