@@ -13,3 +13,5 @@ The first version kept the drafts of refused first filings too, which `TestLongS
 **Cost.** None while the pool certifies. On a bare majority a refused change waits for one write of the book, and its draft stays. Such drafts count against the daily limit, or they could fill the disk.
 
 **Test.** `TestARefusedChangeThatAForkPutsInForceIsFlaggedAndHasItsDetails`, `TestAChangeAfterARefusalOnABareMajorityIsNotFlagged`, `TestRefusedDetailsThatMustBeKeptCountAsFiled`.
+
+**A regression that a test of the fix found.** The refusal's place was also taken for a declaration's. So after a restart from a snapshot, the flight's first declaration flagged it `undone`, with no fork. A record that is only of a refusal no longer needs its hash proved: see `TestAFirstDeclarationAfterARefusalOnABareMajorityIsNotFlagged`. By reading, a flight that had a declaration before the refusal can still get that flag, and so can one that is read at a sibling which runs 89deb96.

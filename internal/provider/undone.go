@@ -55,6 +55,10 @@ func (h Lineage) stands(e *index.Entry, told *records.Told) bool {
 	if told.Loss == records.FlightLost || hasFencedPlan(e, told) {
 		return false
 	}
+	if isOnlyOfARefusal(told) { // No declaration can have been undone, so a hash that has been forgotten is no cause for doubt.
+		_, lacks := h.p.reviewer.proofs.judge(h, e.ID, declared.basis)
+		return bearsOut(e, told) && !lacks
+	}
 	return bearsOut(e, told) && !h.p.reviewer.proofs.mayBeUndone(h, declared, e)
 }
 

@@ -63,3 +63,8 @@ func hasFencedPlan(e *index.Entry, told *records.Told) bool {
 	isRefusal := at > told.Entry.LastAlarm()
 	return isRefusal && e.PlannedOn != told.Entry.PlannedOn && e.PlannedOn < at
 }
+
+// isOnlyOfARefusal reports whether a record names the place of a refusal, for a flight that has had no declaration or alarm.
+func isOnlyOfARefusal(told *records.Told) bool {
+	return attempts.Basis(told.Basis).Seq() > 0 && told.Entry.LastAlarm() == 0 && told.Entry.Declared == 0
+}

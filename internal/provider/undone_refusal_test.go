@@ -84,3 +84,22 @@ func TestRefusedDetailsThatMustBeKeptCountAsFiled(t *testing.T) {
 		w.refused(403, a, acme, "f", r)
 	})
 }
+
+func TestAFirstDeclarationAfterARefusalOnABareMajorityIsNotFlagged(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(0.01))
+		f, err := a.Activate(w.ctx(), operator, "f", "")
+		require.NoError(w, err)
+		w.file(w.Node("bravo-1"), operator, "blocker", w.request(0.02))
+		w.Weaken()
+		w.refused(409, a, operator, "f", replacing(f, w.request(0.02)))
+		w.ForgetBranches()
+		a.Kill()
+		a.Restart(w.T)
+		w.wait(5 * time.Second)
+		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Contingent, nil)))
+		w.wait(5 * time.Second)
+		require.False(w, w.read(a, "f").Undone)
+	})
+}
