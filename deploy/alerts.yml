@@ -34,7 +34,8 @@ groups:
           summary: "The loss of one more provider would stop the pool"
 
       - alert: AirpactNotCertified
-        expr: min by (job) (airpact_log_uncertified_entries{log="index"}) > 0
+        # A node that is stuck keeps its last count, which may be 0. So only those that are ready count.
+        expr: min by (job) (airpact_log_uncertified_entries{log="index"} and airpact_log_ready{log="index"} == 1) > 0
         for: 1m
         labels: {severity: page}
         annotations:

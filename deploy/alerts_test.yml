@@ -25,6 +25,20 @@ tests:
           - {labels: '{alertname="AirpactNoSpareSeat"}', value: 1}
           - {labels: '{alertname="AirpactNotCertified"}', value: 1}
 
+  - name: a stuck node does not hide that nothing is certified
+    interval: 1m
+    input_series:
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="index"}', values: 1+0x5}
+      - {series: 'airpact_log_ready{job="airpact",instance="n2",log="index"}', values: 0+0x5}
+      - {series: 'airpact_log_ready{job="airpact",instance="n2",log="book"}', values: 1+0x5}
+      - {series: 'airpact_log_uncertified_entries{job="airpact",instance="n1",log="index"}', values: 100+100x5}
+      - {series: 'airpact_log_uncertified_entries{job="airpact",instance="n2",log="index"}', values: 0+0x5}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="AirpactNotCertified"}', value: 1}
+
   - name: a node on which everything goes wrong
     interval: 1m
     input_series:

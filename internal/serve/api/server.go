@@ -26,6 +26,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -277,6 +278,11 @@ func (c *Call) serve(began time.Time) error {
 	}
 	if err != nil && c.lease != nil {
 		return cmp.Or(c.lease.lapse(), c.trueReason(ctx, err))
+	}
+	// A body that stalls uses up the request's time, so the check of its credential could only time out.
+	// Its refusal reads nothing and proposes nothing, and needs no check.
+	if errors.Is(err, errSlowBody) {
+		return err
 	}
 	return c.trueReason(ctx, cmp.Or(c.confirm(), c.outlasted(resets), err))
 }
