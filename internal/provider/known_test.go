@@ -44,3 +44,17 @@ func TestKnownIssueASuspendedOperatorsFalseReportClosesSky(t *testing.T) {
 	})
 	known.Issue(t, !closed, "a suspended operator closed sky 3 km from a plan that begins in 20 hours")
 }
+
+func TestKnownIssueARepeatedEndBySecretGets410AtARival(t *testing.T) {
+	var err error
+	inPool(t, options{}, func(w world) {
+		f, b := w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inBravo)), w.Node("bravo-1")
+		w.wait(time.Second)
+		require.NoError(w, errorOf(b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+		w.wait(time.Minute)
+		if _, err = b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret); err != nil {
+			w.fails(http.StatusGone, err)
+		}
+	})
+	known.Issue(t, err == nil, "the repeat of an end that succeeded got 410")
+}

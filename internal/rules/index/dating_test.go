@@ -134,3 +134,29 @@ func TestKnownIssueAStallThatBeginsAsAMinuteEndsIsMisdatedForAMoment(t *testing.
 	shown, _ := history.shows(history.dates[len(parties)])
 	known.Issue(t, shown == len(parties), "history shows a change ten seconds before it took effect")
 }
+
+// A change and the readings behind it wait for ten seconds. The liar makes up its own readings as the log goes on.
+func TestKnownIssueOneLiarHidesAStallFromHistory(t *testing.T) {
+	misdates := func(liar string) bool {
+		s, history := chronicled(t)
+		s.start(parties...)
+		s.run(10 * second)
+		began, heard := s.truth, s.Earliest()
+		s.file("b", flight("waits", pad(3*hour, 4*hour)))
+		for s.truth < began+10*second {
+			s.truth += readingEvery
+			for _, party := range parties {
+				reading := s.reading(party)
+				if party != liar {
+					reading.Heard = heard
+				}
+				s.must(Done, party, reading)
+			}
+		}
+		s.run(70 * second)
+		shown, knows := history.shows(began + 3*second)
+		return knows && shown == 1
+	}
+	require.False(t, misdates("nobody"))
+	known.Issue(t, !misdates("a"), "history shows a change seven seconds before it took effect")
+}

@@ -48,7 +48,7 @@ func TestARepeatWithAKeyDoesNotUndoWhatAColleagueDid(t *testing.T) {
 // direct returns a node on simulated time, and a function that hands it a request.
 func direct(t *testing.T) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
 	n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-	server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+	server := New(Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 	return n, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder {
 		text, err := json.Marshal(body)
 		require.NoError(t, err)

@@ -1,0 +1,79 @@
+package f3548
+
+// These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// A URL's posts go in order, so the later one shows that the earlier will never come.
+func TestKnownIssueAChangeBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
+	r, uss := newSubscriber(t)
+	close(uss.next)
+	alpha := r.nodes["alpha"]
+	r.client("alpha", "one", allScopes).subscribe(r.watch(spot{}, uss.url))
+	alpha.offDuty.Store(true)
+	require.Eventually(t, func() bool { return !alpha.machine.HasListener() }, time.Minute, time.Millisecond)
+	missed := r.reserve(spot{}, 0).Entry.ID
+	alpha.offDuty.Store(false)
+	r.awaitNotifiers()
+	r.reserve(spot{floorM: 50}, 0)
+	known.Issue(t, uss.post(t).Get("operational_intent_id").String() == missed.String(), "a subscriber was never told of a reservation")
+}
+
+func TestKnownIssueAnIntentsOverstayIsPostedToNobody(t *testing.T) {
+	r, uss := newSubscriber(t)
+	close(uss.next)
+	one, two := twoRivals(r)
+	planned := r.geo(spot{})
+	f := two.fly(r.intent(spot{}))
+	one.subscribe(r.watch(spot{minute: 10.5}, uss.url))
+	r.setClock(time.UnixMicro(planned.End).Add(time.Minute))
+	require.Equal(t, index.Refused, r.reserve(spot{minute: 11}, 0).Outcome, "the overstay holds the watched sky")
+	require.Equal(t, index.Created, r.reserve(spot{minute: 11, floorM: 500}, 0).Outcome)
+	known.Issue(t, uss.post(t).Get("operational_intent_id").String() == f.id, "a subscriber was told of a later reservation, and not of the overstay")
+}
+
+func TestKnownIssuePlainOverlapClearsAnIntentOntoANativeDrone(t *testing.T) {
+	granted := false
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, plainOverlap)
+		one, _ := twoRivals(r)
+		drone := r.activate(r.reserve(spot{}, 0).Entry).Entry
+		require.Equal(t, index.Activated, drone.State)
+		elsewhere := one.create(r.intent(spot{eastM: 5000}))
+		granted = one.changes(elsewhere, with(r.intent(spot{}), "key", []string{drone.Token.String()}))
+	})
+	known.Issue(t, !granted, "an intent with no priority was cleared into the sky of an activated native flight")
+}
+
+func TestKnownIssueALongCorridorGetsNoTurnAtAHub(t *testing.T) {
+	getsTurn := func(lengthM float64) (rivalWaits bool) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, plainOverlap)
+			slow, quick := twoRivals(r)
+			key, path := []string{quick.create(r.intent(spot{})).ovn()}, intents+uuid.NewString()
+			for range 2 {
+				slow.call(http.StatusConflict, http.MethodPut, path, with(r.intent(spot{}, spot{eastM: lengthM}), "key", []string{uuid.NewString()}))
+			}
+			overtaking := meanwhile(func() gjson.Result {
+				return quick.call(http.StatusCreated, http.MethodPut, intents+uuid.NewString(), with(r.intent(spot{}), "key", key))
+			})
+			rivalWaits = len(overtaking) == 0
+			<-overtaking
+		})
+		return rivalWaits
+	}
+	require.True(t, getsTurn(1000))
+	known.Issue(t, getsTurn(15_000), "a corridor that had lost two races was overtaken again")
+}
