@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -115,4 +116,30 @@ func TestALapsedAmendmentWithAnotherCardIsNotTakenForARepeat(t *testing.T) {
 			require.ErrorContains(t, amend(lapsed), "out of date")
 		}
 	}
+}
+
+func TestKnownIssueALapsedCardWithTheSameKeysPassesForARepeat(t *testing.T) {
+	g := newGoverned(t)
+	card, moved := g.card("new"), g.card("new")
+	moved.Key, moved.Nodes[0].Key, moved.Nodes[0].PeerAddr = card.Key, card.Nodes[0].Key, "127.0.0.1:7902"
+	applied, lapsed := g.admitting(card), g.admitting(moved)
+	g.update(g.members[1].ID, func(p *charter.Provider) { p.Nodes[0].Key = g.newKey() })
+	var err error
+	g.present, err = g.present.Amended(applied)
+	require.NoError(t, err)
+	_, err = g.members[0].Amend(t.Context(), lapsed)
+	known.Issue(t, err != nil, "an amendment was called applied, although its node's address is not in force")
+}
+
+func TestKnownIssueARepeatedAmendmentFailsOnceItsNewcomerHasNewKeys(t *testing.T) {
+	g := newGoverned(t)
+	applied := g.admitting(g.card("new"))
+	var err error
+	g.present, err = g.present.Amended(applied)
+	require.NoError(t, err)
+	g.update("new", func(p *charter.Provider) { p.Key, p.Nodes[0].Key = g.newKey(), g.newKey() })
+	if _, err = g.members[0].Amend(t.Context(), applied); err != nil {
+		require.ErrorContains(t, err, "out of date")
+	}
+	known.Issue(t, err == nil, "the repeat of an amendment that is in force got 409")
 }

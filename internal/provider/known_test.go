@@ -13,6 +13,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // rivalIsRefused asks for a place, from now for a minute.
@@ -57,4 +58,22 @@ func TestKnownIssueARepeatedEndBySecretGets410AtARival(t *testing.T) {
 		}
 	})
 	known.Issue(t, err == nil, "the repeat of an end that succeeded got 410")
+}
+
+func TestKnownIssueAnEarlierRemovalAnswersForAReusedIDAfterARestart(t *testing.T) {
+	var err error
+	inPool(t, options{}, func(w world) {
+		a, id := w.Node("alpha-1"), index.ID{1}
+		require.NoError(w, errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, 0.01)})))
+		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
+		w.wait(2 * time.Second)
+		a.BookLog.Cut(true)
+		require.NoError(w, errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, 0.02)})))
+		a.Kill()
+		a.Restart(w.T)
+		w.wait(2 * time.Minute)
+		require.Nil(w, a.Index.Get(id))
+		_, err = a.Remove(w.ctx(), admin, id, "")
+	})
+	known.Issue(t, err != nil, "the removal of an entry that had expired got 200, and an earlier entry with its id")
 }

@@ -3,7 +3,10 @@ package f3548
 // These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -76,4 +80,22 @@ func TestKnownIssueALongCorridorGetsNoTurnAtAHub(t *testing.T) {
 	}
 	require.True(t, getsTurn(1000))
 	known.Issue(t, getsTurn(15_000), "a corridor that had lost two races was overtaken again")
+}
+
+func TestKnownIssueTheFirstWriteRelayedOverASlowLinkGets503(t *testing.T) {
+	first := httptest.NewRecorder()
+	synctest.Test(t, func(t *testing.T) {
+		const roundTripMS = 1400
+		r := newRig(t, func(c *charter.Charter) { c.RoundTripMS = roundTripMS })
+		one, _ := twoRivals(r)
+		r.nodes["bravo"].dialing = func() { time.Sleep(3 * roundTripMS * time.Millisecond) } // TCP, TLS and the greeting
+		body, err := json.Marshal(r.intent(spot{}))
+		require.NoError(t, err)
+		request := httptest.NewRequest(http.MethodPut, intents+uuid.NewString(), bytes.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+one.bearer)
+		r.nodes["bravo"].api.ServeHTTP(first, request)
+		time.Sleep(roundTripMS * time.Millisecond)
+		one.at("bravo").create(r.intent(spot{eastM: 5000}))
+	})
+	known.Issue(t, first.Code != http.StatusServiceUnavailable, "a write at a rival's node got 503, although every node was ready")
 }
