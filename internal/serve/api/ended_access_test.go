@@ -45,6 +45,8 @@ func newStay(t *testing.T, version versions.Pool) *stay {
 	var err error
 	s.issuer, err = mockoidc.Run()
 	require.NoError(t, err)
+	_, err = s.issuer.Keypair.KeyID() // The mock works this out at its first use, with no lock.
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.issuer.Server.Close() })
 	s.setLogins(func(*client.Logins) {})
 	return s
