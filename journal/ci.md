@@ -48,3 +48,11 @@ The long simulation no longer ended within 28 minutes on that full machine, so a
 `TestCommandsAndRenewalsUnderAPrivateAuthority` failed once, at a load of about 100 on 32 cores. A mirror's `/readyz` gave 503, a second after it had been ready. The test kept no reason, and its nodes were killed before they logged one.
 
 By hand, pausing the seat of such a pool for 150 ms gave the same answer on 89deb96: "this node is not ready: a leader". Pauses of 50 and 100 ms did not. That a starved seat caused the failure is an inference. The answer is then true, so the test was wrong to demand readiness at one instant. It now waits for it, and still fails at once on any other status.
+
+## History that a fault run missed, on a full machine
+
+`airpact chaos --seed 11 --duration 1m --scale 0.002` said "history lost" once, at 64220e61, at a load of about 300 on 32 cores. No answer was wrong.
+
+The page that we read lacked 3.9 s. In that time a paused provider had just resumed, and the leader gave up the lead, since seats that it heard acknowledged nothing. Queries waited 2.1 s. So the log did stall, and this is the known issue of [a stall that a write waited out](../README.md#known-issues).
+
+The run excuses only 2 s between two answered probes, and it saw no such gap. An answer can come well after its commit, which would explain that. The run was left as strict as it was, so it can fail like this on a starved machine until that issue is fixed.
