@@ -6,8 +6,8 @@
 
 **Cause.** A node's own keys have that form, so the client's numbers were taken for bases.
 
-**Fix.** A node pads both numbers with zeros to 19 digits, and from pool version 5 takes no other form for its own. A checksum was weighed and not built: a sibling on 89deb96 would take it for a part of the name, and could apply the call twice. That release reads padded numbers rightly.
+**A fix that was undone.** A node padded both numbers with zeros to 19 digits, and from pool version 5 took no other form for its own. A test of that fix sent a key that 89deb96 had dated, after the gate. It counted as a new call, so a lift applied twice and a flight was cleared in a colleague's restriction. That is worse than this bug, which only refuses.
 
-**Cost.** A key is longer, and the padded form is reserved. A key that 89deb96 dated, and that is sent again after the gate, counts as a new call.
+A checksum was weighed and not built: a sibling on 89deb96 would take it for a part of the name, and could apply the call twice. What is left to try is padding, with a clear 400 for the unpadded form after the gate.
 
-**Test.** `api.TestAClientsKeyMayBeginWithTwoNumbers`, at both versions.
+**Test.** `api.TestKnownIssueAKeyThatBeginsWithTwoNumbersIsTakenForANodes`.

@@ -11,3 +11,5 @@
 **Cost.** Such an activation costs a search, and counts against the provider's rate. A drone that flies without reporting gets 409 if it activates a changed plan that is flagged. Its flight stays activated.
 
 **Test.** `index.TestAPostponedFlightIsCheckedAgainBeforeItTakesOff`, at both versions. The checker of fault runs now takes a 409 for such an activation, and still demands that its conflicts are real.
+
+**Still open.** A test of the fix found that the second activation is still a repeat in two ways. It passes a suspension, and its call is not remembered. No fix has been tried: see `TestKnownIssueAPostponedFlightIsActivatedAgainInSpiteOfASuspension`.

@@ -15,3 +15,5 @@ A new flight, and a change with no window, keep the documented rule that the pas
 **Test.** `index.TestAWaitingFlightIsNotGivenATakeOffThatIsOver` and `index.TestTheKeyOfAMissedTakeOffIsThatOfItsNewTime`, at both versions. The index's model and the checker of fault runs both learned the least delay, and still demand the earliest slot from there.
 
 **A regression that a test of the fix found.** The first fix gave all of a request's plans the greatest of their least delays. So one missed take-off delayed an alternative that was clear as it stood, or got it refused. The checker had the same mistake. Each plan now has its own least delay: see `TestAMissedTakeOffDelaysOnlyItsOwnPlan` and `TestAMissedTakeOffYieldsToAPlanThatWaitsLess`.
+
+**A case that the same test found, and that is still open.** An activated flight counts as under way once its start has passed, even if its drone says `ground`. So it gets no delay. No fix has been tried: see `TestKnownIssueAnActivatedFlightThatNeverLeftIsRefiledOutOfAClosedPad`.

@@ -29,3 +29,5 @@ No crash can now clear a new flight and lose its draft, so these could no longer
 | `TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky` | It demands no flight, in place of a nameless one |
 | `TestTheStandingHoldOfANodeThatIsCutOffCountsAndRefusesNothing` | The node that is cut off clears nothing, in place of three. The limit is still reached exactly |
 | `TestAReceiverHearsOfAnUndoneFilingThatWasNeverAnswered` | The request lasts for one slow write of the book more |
+
+Two of the scripts that first showed these bugs need a flight to be cleared although its node crashes before the answer. That no longer happens, so their set-up does not apply. Copies that leave out that demand pass.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -167,4 +168,20 @@ func TestANamedWithdrawalOfALapsedAdmissionIsAnswered(t *testing.T) {
 		w.cancel(n, operator, "medic")
 		require.NoError(w, errorOf(n.Admit(w.try(n, "withdrawal", n.Index.Seq()), fire, id, medic, "", false)))
 	})
+}
+
+func TestKnownIssueAPostponedFlightIsActivatedAgainInSpiteOfASuspension(t *testing.T) {
+	var again error
+	inPool(t, options{}, func(w world) {
+		n, suspended := w.Node("alpha-1"), operator
+		suspended.Suspended = true
+		w.file(n, operator, "f", w.request(0.01))
+		f, err := n.Activate(w.ctx(), operator, "f", "")
+		require.NoError(w, err)
+		w.file(n, operator, "f", replacing(f, &provider.Request{Plan: w.plan(15*time.Minute, time.Hour, 0.01)}))
+		w.file(n, operator, "other", w.request(0.04))
+		w.fails(http.StatusForbidden, errorOf(n.Activate(w.ctx(), suspended, "other", "")))
+		_, again = n.Activate(w.ctx(), suspended, "f", "")
+	})
+	known.Issue(t, again != nil, "the suspended operator is told that it may take off")
 }

@@ -23,3 +23,16 @@ func TestKnownIssueAFlightFiledAfterItsTakeOffIgnoresAClosedPad(t *testing.T) {
 	late := flight("f", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 2*minute))
 	known.Issue(t, p.Check("a", late).Outcome != Done, "a flight that has not taken off is cleared from a closed pad")
 }
+
+func TestKnownIssueAnActivatedFlightThatNeverLeftIsRefiledOutOfAClosedPad(t *testing.T) {
+	p := newPool(t)
+	order := func() *Commit { return flight("order", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 10*minute)) }
+	f := p.fly("a", order())
+	p.file("a", restriction("fire", pad(0, 30*minute)))
+	p.tick(minute)
+	p.report(f, 1000, 0, minute, true)
+	again := order().window(hour).over(p.Get(f.ID))
+	again.Key = p.Key(again)
+	v := p.send("a", p.fresh(again))
+	known.Issue(t, !v.Outcome.OK() || v.Delay >= 30*minute, "it is granted a take-off that is over, while its drone stands in the restriction")
+}

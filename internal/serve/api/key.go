@@ -20,7 +20,6 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/attempts"
 )
 
@@ -29,9 +28,7 @@ const (
 	maxKeyBytes = 255
 )
 
-// datedKey is the form of a node's key. A client's own text may begin with two numbers too, such as a customer's and an
-// order's. So a node pads both of its numbers with zeros to 19 digits, which is a form that pool version 4 also reads.
-var datedKey = regexp.MustCompile("^" + keyPrefix + `(0[0-9]{18}):(0[0-9]{18}):(.+)$`)
+var datedKey = regexp.MustCompile("^" + keyPrefix + `([0-9]{1,19}):([0-9]{1,19}):(.+)$`)
 
 // callKey is what a write says of its call, in one header or in three.
 type callKey struct {
@@ -41,13 +38,9 @@ type callKey struct {
 	basis, first attempts.Basis
 }
 
-func parseKey(text string, version versions.Pool) (callKey, error) {
-	dated := datedKey
-	if version < 5 {
-		dated = datedKeyOfVersion4
-	}
+func parseKey(text string) (callKey, error) {
 	key := callKey{name: strings.TrimPrefix(text, keyPrefix)}
-	if parts := dated.FindStringSubmatch(text); parts != nil {
+	if parts := datedKey.FindStringSubmatch(text); parts != nil {
 		first, _ := strconv.ParseUint(parts[1], 10, 64) // Any 19 digits fit.
 		basis, _ := strconv.ParseUint(parts[2], 10, 64)
 		key = callKey{name: parts[3], basis: attempts.Basis(basis), first: attempts.Basis(first)}
@@ -61,7 +54,7 @@ func parseKey(text string, version versions.Pool) (callKey, error) {
 // renewed returns the key for the call's next try. A node cannot tell whether a try with
 // this key has gone unanswered, so each try counts as a repeat of the first that had a basis.
 func (k callKey) renewed(newest attempts.Basis) string {
-	return fmt.Sprintf("%s%019d:%019d:%s", keyPrefix, cmp.Or(k.first, newest), newest, k.name)
+	return fmt.Sprintf("%s%d:%d:%s", keyPrefix, cmp.Or(k.first, newest), newest, k.name)
 }
 
 // tellApart makes a request's body a part of its call's name. A client that uses

@@ -118,7 +118,7 @@ func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
 	switch {
 	case c.isKeyed():
-		key, err = parseKey(c.Request.Header.Get(client.KeyHeader), c.server.config.Index.PoolVersion())
+		key, err = parseKey(c.Request.Header.Get(client.KeyHeader))
 	case c.statesBasis():
 		key, err = keyOfParts(c.Request.Header)
 	default:
