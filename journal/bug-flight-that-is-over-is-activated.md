@@ -8,6 +8,8 @@
 
 **Fix:** From pool version 5 it gets 410 once the plan has ended by the soonest possible time.
 
-**Cost:** The flight reads `accepted` until pool time catches up.
+**A regression that a fault run found:** At first the flight stayed `accepted` after that 410, until pool time caught up. Under slow clocks, `TestChaosScripts/clock-relay` then cancelled two such flights, which read `cancelled`, and no order explained the answers. The activation now ends the flight, as expiry would have.
+
+**Cost:** If every running provider's clock is past a flight's end by mistake, its owner's activation ends it. That flight never took off, and its owner is told.
 
 **Test:** `index.TestAFlightThatIsOverIsNotActivatedWhilePoolTimeTrails`.

@@ -16,6 +16,8 @@ Waits are in milliseconds. A run marked * is void, since the generator was late.
 | Reports' order, places and pool time | 0a8cf9b0 | 51.7*, 53.9*, 55.9* | 95, 271, 345 | 44, 229, 259 | 52, 182, 186 | 14.1, 17.8, 18.0 |
 | Before | 0a8cf9b0 | 52.0*, 51.1, 51.7* | 67, 61, 65 | 46, 42, 44 | 53, 52, 52 | 15.0, 13.3, 14.5 |
 | Replication | ecd8d5a8 | 52.5*, 51.5*, 52.9* | 331, 132, 325 | 330, 103, 287 | 256, 105, 218 | 16.4, 14.2, 16.7 |
+| Before | 40b5c0ae | 51.6*, 51.4, 51.5 | 68, 62, 60 | 45, 43, 42 | Not kept | Not kept |
+| The checks of grants | 338d3d56 | 51.3, 51.5*, 51.4 | 104, 70, 64 | 42, 43, 43 | Not kept | Not kept |
 
 Together the fixes add 0.5 to 0.8 ms to the median, and 2 to 8 ms to the worst class's p99. The host starved the second and third pairs, so those show nothing.
 
@@ -25,4 +27,4 @@ The fourth pair first looked like a cost of the drones' fixes, and the fifth lik
 
 ## Not timed apart
 
-These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the checks of grants, the record of a refused change, reports with a replaced pass, and the later fixes to places and take-offs. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed.
+These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, and the later fixes to places and take-offs. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed.

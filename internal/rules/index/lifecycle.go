@@ -99,8 +99,10 @@ func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
 		return &Verdict{Outcome: Repeated}
 	case e.formerlyActivatedAsFiled():
 		return &Verdict{Outcome: Repeated}
-	case s.version() >= 5 && e.State == Accepted && e.Expires <= s.soonestPossible(): // Pool time may be too far behind to have ended it.
-		return because(Gone, "the flight's plan is over: file a new one")
+	case s.version() >= 5 && e.State == Accepted && e.Expires <= s.soonestPossible():
+		// Pool time is too far behind to have ended the flight. Its owner is told that it has gone, so it must not read as accepted afterwards.
+		ended := s.close(s.row(e.ID), Ended)
+		return gone(ended).about(ended)
 	case c.IfMatch != Token{} && c.IfMatch != e.Token:
 		return wrongToken()
 	case c.Seal != e.Seal:

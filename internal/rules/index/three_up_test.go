@@ -26,6 +26,8 @@ func TestAFlightThatIsOverIsNotActivatedWhilePoolTimeTrails(t *testing.T) {
 		over, open := s.file("a", flight("over", pad(0, 30*second))), s.file("a", flight("open", pad(30*second, hour)))
 		s.threeReturn(minute)
 		s.must(map[bool]Outcome{false: Done, true: Gone}[gated], "a", &Activate{ID: over.ID})
+		require.Equal(t, gated, s.Get(over.ID).State == Ended, "a flight that is called gone has ended")
+		require.NoError(t, s.Verify())
 		s.must(Done, "a", &Activate{ID: open.ID})
 	})
 }
