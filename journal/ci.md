@@ -56,3 +56,7 @@ By hand, pausing the seat of such a pool for 150 ms gave the same answer on 89de
 The page that we read lacked 3.9 s. In that time a paused provider had just resumed, and the leader gave up the lead, since seats that it heard acknowledged nothing. Queries waited 2.1 s. So the log did stall, and this is the known issue of [a stall that a write waited out](../README.md#known-issues).
 
 The run excuses only 2 s between two answered probes, and it saw no such gap. An answer can come well after its commit, which would explain that. The run was left as strict as it was, so it can fail like this on a starved machine until that issue is fixed.
+
+## An alert that a filing no longer raises
+
+`TestAlertsOfABadDisk` failed one run of four. It hangs a disk under filings, and demands `AirpactErrors`, which counts 504s. Since [a flight's name is saved first](name-before-commit.md), such a filing waits for the book, is never proposed, and rightly gets 503. It got 504 only if the disk hung between its two writes. The test now makes raw commits, which go straight to the log, and demands the same four alerts.

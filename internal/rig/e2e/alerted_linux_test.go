@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -188,12 +189,17 @@ func TestAlertsOfABadDisk(t *testing.T) {
 
 	set("slow 600ms")
 	w.require(func() { _ = try() }, "AirpactSlowClearance", "AirpactSlowDisk")
+	// A new flight first waits for the book, and gets 503 if that hangs. A raw commit goes straight to the log.
+	commit := func() error {
+		number++
+		return errOf(c.WithToken(w.node.Credentials().Provider).PutReservation(patient(t), uuid.NewString(), "", client.ReservationRequest{Volumes: plan(number).Volumes}))
+	}
 	w.require(func() {
 		set("")
 		require.NoError(t, pool.WaitReady(patient(t), w.node))
 		set("hang")
 		// Only a write that is under way as the log stalls gets 504. A later one is not proposed.
-		for limit := patient(t); try() == nil && limit.Err() == nil; {
+		for limit := patient(t); commit() == nil && limit.Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}, "AirpactErrors", "AirpactAlarm", "AirpactWaiting", "AirpactProviderDown")
