@@ -6,6 +6,8 @@
 
 **Cause.** A write loses its volumes that are over, and `applyOffNominal` withdraws all the intent's hazards.
 
-**Not fixed.** No fix has been tried. The likely one keeps the index's hazard through a version that names no off-nominal volume.
+**Fix.** The kept sky goes only with a version that says where the drone is: one that has a volume which has begun and which the version before lacked. A volume that is about to end is kept first, since the sender's clock may have dropped it already. When a later off-nominal volume ends, it joins what is kept, where it used to replace it.
 
-**Test.** `TestKnownIssueGoingContingentFreesAStraysLastSky`.
+**Cost.** Sky stays closed for up to five minutes after such a version. Going back to Activated, or deleting the intent, frees it at once. It needs pool version 5.
+
+**Test.** `index.TestAStrayKeepsItsLastSkyUntilAVersionSaysWhereItIs`, `index.TestAStraysNextVolumeEndsWithoutFreeingTheOneBefore`.

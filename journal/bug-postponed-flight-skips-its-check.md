@@ -12,4 +12,4 @@
 
 **Test.** `index.TestAPostponedFlightIsCheckedAgainBeforeItTakesOff`, at both versions. The checker of fault runs now takes a 409 for such an activation, and still demands that its conflicts are real.
 
-**Still open.** A test of the fix found that the second activation is still a repeat in two ways. It passes a suspension, and its call is not remembered. No fix has been tried: see `TestKnownIssueAPostponedFlightIsActivatedAgainInSpiteOfASuspension`.
+**What a test of the fix found.** The second activation was still a repeat in two ways. It passed a suspension, since the provider let any flying flight through. And its keyed repeat got 412 after another change, since only a first activation's call was remembered. Both now ask the index whether the flight awaits its check. See `provider.TestASuspensionStopsTheActivationOfAPostponedFlight` and `index.TestTheActivationOfAPostponedFlightIsRememberedForItsRepeat`.

@@ -8,7 +8,7 @@
 
 **Fix.** From pool version 5, a change with a window, of a flight that is not under way, starts its search from now if its first volume is over. The delay is rounded up to 10 s, so that the attempts of a costly plan mostly agree on it. Rewriting `depart` in the recipe would have left every other caller with the fault.
 
-A new flight, and a change with no window, keep the documented rule that the past is cut off. They may describe a drone that has left, and the README lists that.
+A new flight, and a change with no window, keep the documented rule that the past is cut off. They may describe a drone that has left.
 
 **Cost.** Such a flight leaves up to 10 s later than it might. A change whose window does not reach the present gets 400.
 
@@ -16,4 +16,4 @@ A new flight, and a change with no window, keep the documented rule that the pas
 
 **A regression that a test of the fix found.** The first fix gave all of a request's plans the greatest of their least delays. So one missed take-off delayed an alternative that was clear as it stood, or got it refused. The checker had the same mistake. Each plan now has its own least delay: see `TestAMissedTakeOffDelaysOnlyItsOwnPlan` and `TestAMissedTakeOffYieldsToAPlanThatWaitsLess`.
 
-**A case that the same test found, and that is still open.** An activated flight counts as under way once its start has passed, even if its drone says `ground`. So it gets no delay. No fix has been tried: see `TestKnownIssueAnActivatedFlightThatNeverLeftIsRefiledOutOfAClosedPad`.
+Three more ways out of a closed pad have [their own page](bug-missed-take-off-from-a-closed-pad.md).

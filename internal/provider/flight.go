@@ -139,8 +139,8 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.Usage.RefuseSuspended(ctx, c, id); err != nil {
-		if e := p.index.Get(id); !isForbidden(err) || e == nil || !e.State.Flying() { // A repeat changes nothing.
+	if err := p.Usage.RefuseTakeOff(ctx, c, id); err != nil {
+		if !isForbidden(err) || p.filedBefore(ctx, id) == nil { // A call that was granted keeps its answer.
 			return nil, p.unlessClosed(ctx, id, err)
 		}
 	}

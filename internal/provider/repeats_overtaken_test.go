@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -170,18 +169,18 @@ func TestANamedWithdrawalOfALapsedAdmissionIsAnswered(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAPostponedFlightIsActivatedAgainInSpiteOfASuspension(t *testing.T) {
-	var again error
-	inPool(t, options{}, func(w world) {
-		n, suspended := w.Node("alpha-1"), operator
-		suspended.Suspended = true
-		w.file(n, operator, "f", w.request(0.01))
-		f, err := n.Activate(w.ctx(), operator, "f", "")
-		require.NoError(w, err)
-		w.file(n, operator, "f", replacing(f, &provider.Request{Plan: w.plan(15*time.Minute, time.Hour, 0.01)}))
-		w.file(n, operator, "other", w.request(0.04))
-		w.fails(http.StatusForbidden, errorOf(n.Activate(w.ctx(), suspended, "other", "")))
-		_, again = n.Activate(w.ctx(), suspended, "f", "")
-	})
-	known.Issue(t, again != nil, "the suspended operator is told that it may take off")
+func TestASuspensionStopsTheActivationOfAPostponedFlight(t *testing.T) {
+	for _, wait := range []time.Duration{0, 15 * time.Minute} {
+		inPool(t, options{}, func(w world) {
+			n, suspended := w.Node("alpha-1"), operator
+			suspended.Suspended = true
+			w.file(n, operator, "f", w.request(0.01))
+			f, err := n.Activate(w.ctx(), operator, "f", "")
+			require.NoError(w, err)
+			require.NoError(w, errorOf(n.Activate(w.ctx(), suspended, "f", "")), "a repeat changes nothing")
+			w.file(n, operator, "f", replacing(f, &provider.Request{Plan: w.plan(wait, 2*time.Hour, 0.01)}))
+			w.fails(http.StatusForbidden, errorOf(n.Activate(w.ctx(), suspended, "f", "")))
+			require.NoError(w, errorOf(n.Activate(w.ctx(), operator, "f", "")))
+		})
+	}
 }

@@ -139,6 +139,24 @@ func (m *Meter) RefuseSuspended(ctx context.Context, c access.Caller, id index.I
 	if m.isInAir(id) {
 		return nil
 	}
+	return suspended()
+}
+
+// RefuseTakeOff refuses a suspended operator's activation, unless it is a repeat or its drone is known to be in the air.
+func (m *Meter) RefuseTakeOff(ctx context.Context, c access.Caller, id index.ID) error {
+	if !c.Suspended {
+		return nil
+	}
+	if err := m.logs.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := m.index.Get(id); e != nil && e.State.Flying() && !m.index.AwaitsTakeOffCheck(e) {
+		return nil
+	}
+	return suspended()
+}
+
+func suspended() error {
 	return fail.New(http.StatusForbidden, "suspended",
 		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
 }

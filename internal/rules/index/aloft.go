@@ -290,7 +290,7 @@ func (e *Entry) inTheAir() bool {
 	return e.State.Flying() && (reported || e.State != Activated)
 }
 
-// underWay reports whether e, which may be nil, is a flight that cannot wait for a later slot.
+// underWay reports whether e, which may be nil, is an activated flight that has begun or is in the air.
 func (e *Entry) underWay(present int64) bool {
 	if e == nil || !e.State.Flying() {
 		return false

@@ -118,7 +118,7 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 			party = FilingsOf(party)
 		}
 	case *Activate:
-		if v.Outcome != Done {
+		if isChecked := v.Outcome == Repeated && x.AwaitsTakeOffCheck(v.Entry); v.Outcome != Done && !isChecked {
 			return
 		}
 		party = FilingsOf(party)

@@ -120,10 +120,10 @@ func (f *filing) meetPlaces(s *state) {
 	f.places = s.placeTest(f.ID, f.survey.rivalry.flying, f.AnswerBy)
 	if f.choice != nil {
 		for _, o := range f.choice.options {
-			f.places.bar(o.survey)
+			f.places.bar(o.survey, f.delayFromClosedPad(s, o.survey))
 		}
 	} else if f.survey.window > f.survey.from {
-		f.places.bar(f.survey)
+		f.places.bar(f.survey, f.delayFromClosedPad(s, f.survey))
 	}
 }
 
@@ -264,6 +264,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 			f.weight = weigh(f.granted.Plan)
 		}
 	}
+	v.Conflicts = joined(v.Conflicts, f.closingPad(s, &f.survey.request, f.survey.shape.Plan))
 	places := f.places.against(f.survey.shape)
 	if places.crowded {
 		return tooManyPlaces(), false

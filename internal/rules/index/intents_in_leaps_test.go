@@ -3,8 +3,9 @@ package index
 import (
 	"testing"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // activeIntent puts a standard intent of a's in the air.
@@ -78,15 +79,36 @@ func TestAnAnswerThatMayComeAfterAStraysVolumeEndsKeepsOffIt(t *testing.T) {
 	s.must(Refused, "b", s.fresh(flight("rival", disc(2000, 2000, 30, ends, ends+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })))
 }
 
-func TestKnownIssueGoingContingentFreesAStraysLastSky(t *testing.T) {
-	s := newSeats(t)
-	stray := s.strayIntent(minute)
-	s.run(minute + 10*second)
-	require.True(t, s.refusesAt(2000, 2000))
+func (p pool) goContingent(volumes ...geo.Volume) {
+	c := flight("intent", volumes...)
+	c.Kind, c.Source, c.Standard = Hazard, FromStandard, &Standard{State: Contingent, Token: newToken(c.ID, p.Seq())}
+	v := p.ApplyPrepared("a", p.PrepareCommand("a", p.fresh(c)))
+	require.True(p.t, v.Outcome.OK(), v.Reason)
+}
 
-	c := flight("intent", pad(0, 30*minute)) // The volume that is over has been left out.
-	c.Kind, c.Source, c.Standard = Hazard, FromStandard, &Standard{State: Contingent, Token: Token{^stray.Token[0]}}
-	v := s.ApplyPrepared("a", s.PrepareCommand("a", s.fresh(c)))
-	require.True(t, v.Outcome.OK(), v.Reason)
-	known.Issue(t, s.refusesAt(2000, 2000), "a rival is cleared to where the drone was last said to be")
+func TestAStrayKeepsItsLastSkyUntilAVersionSaysWhereItIs(t *testing.T) {
+	s := newSeats(t)
+	s.strayIntent(minute)
+	s.run(minute + 10*second)
+	for range 2 {
+		s.goContingent(pad(0, 30*minute)) // The volume that is over has been left out.
+		s.run(10 * second)
+		require.True(t, s.refusesAt(2000, 2000))
+	}
+	require.NoError(t, s.Verify())
+	s.goContingent(pad(0, 30*minute), disc(3000, 2000, 30, minute, 3*minute))
+	require.False(t, s.refusesAt(2000, 2000))
+}
+
+func TestAStraysNextVolumeEndsWithoutFreeingTheOneBefore(t *testing.T) {
+	s := newSeats(t)
+	s.activeIntent(0, 30*minute)
+	next := disc(3000, 2000, 30, 0, 2*minute)
+	s.goContingent(pad(0, 30*minute), disc(2000, 2000, 30, 0, minute), next)
+	s.run(minute + 10*second)
+	s.goContingent(pad(0, 30*minute), next)
+	s.run(2 * minute)
+	require.True(t, s.refusesAt(2000, 2000) && s.refusesAt(3000, 2000))
+	s.run(overstayLife)
+	require.False(t, s.refusesAt(2000, 2000) || s.refusesAt(3000, 2000))
 }

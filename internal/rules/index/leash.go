@@ -85,9 +85,11 @@ func nearestIn(b geo.Box, to Fix) Fix {
 	at, half := to.box(), int64(b.Width/2)
 	middle := b.West + b.Width/2
 	lng := middle + uint32(min(max(int64(int32(at.West-middle)), -half), half))
-	steps := func(angle int32) int { return int(int64(angle) * 360 * fixSteps >> 32) }
-	return Fix{steps(int32(lng)), steps(min(max(at.South, b.South), b.North)), to.AltitudeM}
+	return Fix{inSteps(int32(lng)), inSteps(min(max(at.South, b.South), b.North)), to.AltitudeM}
 }
+
+// inSteps turns an angle of a box into one of a Fix.
+func inSteps(angle int32) int { return int(int64(angle) * 360 * fixSteps >> 32) }
 
 // wrapped brings a longitude in steps, or the difference of two, within half a turn of zero.
 func wrapped(lng int) int {

@@ -55,6 +55,10 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		}
+		if closed := s.closingPad(c.ID, r.entry.Plan); len(closed) > 0 && !r.entry.mayHaveLeft(s.present()) {
+			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, closed, closed, "the flight's pad is closed: move it, or wait for the restriction to go"
+			return v
+		}
 		test := s.placeTest(c.ID, nil, c.AnswerBy)
 		places, waits := test.against(survey.shape), test.mustWait(survey.shape)
 		s.draw(party, test.work-baseWork)

@@ -98,11 +98,24 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan) []*Entry {
 	}))
 }
 
+// closingPad lists the restrictions that are now over the pad of a waiting flight whose take-off is over.
+func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
+	first := whole.Volume(firstVolume(whole))
+	switch {
+	case p.PoolVersion() < 5, c.Source != FromFlight, p.Get(c.ID).mayHaveLeft(p.Present()):
+		return nil
+	case first.End > p.Now(), !isSmall(whole, firstVolume(whole)):
+		return nil
+	}
+	first.Start, first.End = p.Now(), p.Present()+1
+	return m.overlapping(c.ID, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
+}
+
 // expect tries every delay that puts the start of a volume at the end of another, and the least that drones allow.
 // It returns the plan that would be granted too.
 func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	now, window, least := p.Now(), c.Window, m.leastDelay(p, c)
-	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of places.
+	if p.Get(c.ID).mayHaveLeft(p.Present()) { // Observers are not told of places.
 		window = 0
 	}
 	var missed int64 // A waiting flight's take-off that is over moves to the present, in steps of 10 s.
@@ -112,6 +125,9 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		}
 	}
 	least = max(least, missed)
+	if start, _ := c.Plan.Span(); missed == 0 && len(m.closingPad(p, c, c.Plan)) > 0 {
+		least = max(least, (now-start+10*second-1)/(10*second)*10*second)
+	}
 	tries := []int64{least}
 	for _, e := range m {
 		for _, theirs := range e.Plan.Volumes() {
@@ -141,6 +157,7 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		granted = withoutPast(whole, now)
 	}
 	v.Conflicts, v.ClosedRegions = m.conflicts(p, c, granted), closedTo(p, party, c, whole, now)
+	v.Conflicts = joined(v.Conflicts, m.closingPad(p, c, whole))
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
 	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
 	return v, granted

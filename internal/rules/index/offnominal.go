@@ -106,7 +106,7 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	if over := afford(s.quotasAt(f.party, e.Priority), old.entry, e); over != nil {
 		return over.about(old.entry)
 	}
-	was := s.hazards[e.ID]
+	was := s.outdatedBy(e.ID, f.granted)
 	if hazard != nil {
 		hazard.ID = s.unusedID(hazard.Token)
 		s.write(row{}, hazard, newShape(added))
@@ -121,6 +121,33 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	s.write(old, e, sh)
 	s.withdraw(was)
 	return &Verdict{Outcome: Done, Entry: e}
+}
+
+// outdatedBy returns the hazards that go when an off-nominal version of an intent is about to be written.
+//
+// A USS that has lost its drone's telemetry raises the intent to Contingent, with the volumes that it had. Those that are over
+// are left out, but the drone has not been seen to leave them. So the sky that is kept for it stays until a version says where it is.
+func (s *state) outdatedBy(intent ID, next *shape) []ID {
+	old := s.row(intent).entry
+	if s.version() < 5 || old == nil || s.saysWhereDroneIs(old, next) {
+		return s.hazards[intent]
+	}
+	if old.astray.isPending() && old.astray.ends <= s.present()+MaxForesight { // It may be over by the sender's clock.
+		s.overstayAstray(old)
+	}
+	kept := s.indexHazard(old.ID).id
+	return slices.DeleteFunc(slices.Clone(s.hazards[old.ID]), func(id ID) bool { return id == kept })
+}
+
+// saysWhereDroneIs reports whether an intent's next version has a volume that has begun, and that the old one lacks.
+func (s *state) saysWhereDroneIs(old *Entry, next *shape) bool {
+	held := holder(s.whole(old), next, s.clock.now)
+	for i := range next.Plan.Len() {
+		if next.Plan.Extent(i).Start <= s.present()+MaxForesight && !held(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // splitOffNominal returns the parts of p that lie in the plan that old was cleared for, and those
@@ -232,9 +259,18 @@ func (s *state) overstayAstray(e *Entry) {
 		v.Start, v.End = v.End, max(v.End, s.present())+overstayLife
 		kept = append(kept, v)
 	}
-	if p, err := geo.NewPlan(kept); err == nil {
-		s.publishHazard(e, p)
+	p, err := geo.NewPlan(kept)
+	if err != nil {
+		return
 	}
+	if drawn := s.indexHazard(e.ID).entry; drawn != nil { // What was kept of an earlier version stays.
+		for _, v := range drawn.Plan.Volumes() {
+			kept = appendDuring(kept, v, s.clock.now, v.End)
+		}
+		both, _ := geo.NewPlan(kept)
+		p = cmp.Or(both, p)
+	}
+	s.publishHazard(e, p)
 }
 
 // endingAstray returns the off-nominal volumes that end before their intent, but for any that were over when it was written.

@@ -64,10 +64,11 @@ func TestAClosureThatIsOverRefusesNothing(t *testing.T) {
 func TestAnOverlapThatIsOverIsNoFlag(t *testing.T) {
 	p := newPool(t)
 	f := p.file("b", outbound("f", 0))
-	p.file("a", restriction("r", pad(0, hour)))
+	p.file("a", restriction("r", pad(0, minute), disc(9000, 9000, 30, 0, hour)))
 	require.Len(t, p.Standing(f).Flags, 1)
 	p.tick(10 * second)
 	require.Empty(t, p.Standing(f).Flags)
+	p.tick(minute) // Its pad is open again.
 	require.Empty(t, p.must(Done, "b", &Activate{ID: f.ID}).Flags)
 }
 

@@ -286,11 +286,11 @@ func (t *placeTest) shown(p placed) *Entry {
 
 // bar tells a survey up to which delay places block its plan. That is rounded up, so that it is still
 // the same when a command is sent again. A survey that was made with another must be made afresh.
-func (t *placeTest) bar(v *survey) {
-	var barred int64
+// barred is the delay up to which something else does.
+func (t *placeTest) bar(v *survey, barred int64) {
 	if t.places.count.Load() > 0 {
 		if delay := t.against(v.firstShape()).delay; delay > 0 {
-			barred = (v.from+delay)/AnswerTime*AnswerTime + AnswerTime
+			barred = max(barred, (v.from+delay)/AnswerTime*AnswerTime+AnswerTime)
 		}
 	}
 	if barred != v.barred {

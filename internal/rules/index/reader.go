@@ -44,12 +44,12 @@ func result[T any](r *Reader, value T) (T, error) {
 
 // Check judges a reservation's plan as a Commit from party would be judged now,
 // with a whole key, and changes nothing. The outcome is Done, Refused,
-// Deferred, Invalid or Forbidden. Only Priority, the plans, Window and AnswerBy are used, and ID
+// Deferred, Invalid or Forbidden. Only Source, Priority, the plans, Window and AnswerBy are used, and ID
 // if it is party's, so that a flight does not conflict with its own plan.
 func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	s, present := r.s, r.s.shownPresent.Load()
 	id, old := s.own(party, c.ID)
-	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, AnswerBy: c.AnswerBy}
+	dry := &Commit{ID: id, Source: c.Source, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, AnswerBy: c.AnswerBy}
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}
@@ -104,7 +104,7 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 		if v.rivalry.booked != nil && s.version() >= 5 {
 			v.from = delayToTakeOff(v.asked, 0, v.begun)
 		}
-		places.bar(v)
+		places.bar(v, c.delayFromClosedPad(s, v))
 		v.s = s
 		if delay, found := v.sweep(q); found && delay < least {
 			least = delay

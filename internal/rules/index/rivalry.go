@@ -37,7 +37,7 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	if s.legacy.Load() {
 		next.legacy = new(legacyRivalry)
 	} else {
-		next.underWay = old.underWay(s.shownPresent.Load())
+		next.underWay = old.mayHaveLeft(s.shownPresent.Load())
 	}
 	if r.priority == priority && r.plain == plain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
 		r.flyingUndeclared == next.flyingUndeclared && r.underWay == next.underWay && r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {

@@ -27,6 +27,7 @@ const (
 	forFiling   purpose = iota // all that may refuse the plan, or whose token it needs
 	forStanding                // the same, less its own priority, which a plan in force overlaps only if that is Shared
 	forListing                 // every entry, and no claim or hold
+	forClosures                // restrictions alone
 )
 
 // request is what a survey is asked.
@@ -59,6 +60,8 @@ func (r *request) past() int64 { return cmp.Or(r.begun, geo.Always) }
 // concerns reports whether the survey must look at e. The answer stays the same while e keeps its slot.
 func (r *request) concerns(e *Entry) bool {
 	switch {
+	case r.purpose == forClosures && e.Kind != Restriction:
+		return false
 	case e.Kind == claim:
 		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
 	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared, e.Admits(r.self),
@@ -144,7 +147,7 @@ func (v *survey) firstShape() *shape {
 func (v *survey) find(q *searcher, delay int64, sh *shape) {
 	v.delay, v.shape, v.hits, v.at, v.keeper = delay, sh, nil, nil, nil
 	among := &v.s.sky.index
-	if v.purpose == forStanding && v.rivalry.priority == 0 {
+	if v.purpose == forClosures || v.purpose == forStanding && v.rivalry.priority == 0 {
 		among = &v.s.sky.ranked
 	}
 	q.Seek(among, sh.Plan, v.meter, func(c space.Candidate[*slot]) {

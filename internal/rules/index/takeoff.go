@@ -1,8 +1,12 @@
 package index
 
-import "github.com/airpact/airpact/internal/rules/geo"
+import (
+	"slices"
 
-// This file keeps a change of plan from taking a waiting drone past the checks of its take-off.
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file keeps a change of plan, or a start in the past, from taking a waiting drone past the checks of its take-off.
 
 // takeOffStep rounds up the delay of a missed take-off, so that the attempts of one request mostly find the same delay.
 const takeOffStep = 10 * second
@@ -16,12 +20,75 @@ func (s *state) awaitsTakeOffCheck(e *Entry) bool {
 	return e.ActivatedWith == Token{} && !e.inTheAir()
 }
 
+// AwaitsTakeOffCheck reports whether a flight is activated, and yet its next activation is no repeat.
+func (x *Index) AwaitsTakeOffCheck(e *Entry) bool { return x.state.Load().awaitsTakeOffCheck(e) }
+
+// mayHaveLeft reports whether e, which may be nil, is a flight that cannot wait for a later slot.
+func (e *Entry) mayHaveLeft(present int64) bool {
+	return e.underWay(present) && !e.standsOnItsPad(present)
+}
+
+// standsOnItsPad reports whether a drone's last word is `ground`, from where its plan begins.
+// One that said so in time for its take-off, and has since been silent for long, may have left as planned.
+func (e *Entry) standsOnItsPad(present int64) bool {
+	if e.landing.dated == 0 || e.inTheAir() {
+		return false
+	}
+	isThere := e.Plan.Box(firstVolume(e.Plan)).Meets(e.landing.box().Grown(heldAcrossM))
+	return isThere && e.landing.dated > min(present-LinkLife, takeOffEnds(e.Plan))
+}
+
+// closingPad returns the restrictions that are now over the pad of a waiting flight whose take-off is over.
+//
+// The past blocks nobody, so such a plan meets nothing at its pad. But its drone would take off there, late and inside the
+// restriction. The search is of one small volume at one instant, so it needs no meter.
+func (s *state) closingPad(flight ID, p *geo.Plan) []*Entry {
+	now, first := s.shownNow.Load(), firstVolume(p)
+	if s.version() < 5 || p.Extent(first).End > now || !mayCopy(p, []int{first}) {
+		return nil
+	}
+	pad := p.Volume(first)
+	pad.Start, pad.End = now, max(now, s.shownPresent.Load())+1
+	asked, err := geo.NewPlan([]geo.Volume{pad})
+	if err != nil {
+		return nil
+	}
+	v := &survey{request: request{purpose: forClosures, self: flight, asked: asked}}
+	return v.read(s, unmetered()).entries(geo.Always)
+}
+
+// closingPad is that of a commit's plan. Raw reservations and standard intents have no take-off that the index knows of.
+func (c *Commit) closingPad(s *state, r *request, p *geo.Plan) []*Entry {
+	if c.Source != FromFlight || r.rivalry.underWay {
+		return nil
+	}
+	return s.closingPad(r.self, p)
+}
+
+// delayFromClosedPad returns the delay below which a survey's take-off is over, if its pad is closed. Otherwise it returns zero.
+func (c *Commit) delayFromClosedPad(s *state, v *survey) int64 {
+	if len(c.closingPad(s, &v.request, v.firstShape().Plan)) == 0 {
+		return 0
+	}
+	return delayToTakeOff(v.asked, v.from, s.shownNow.Load())
+}
+
+// joined returns the entries of two lists, each once and by ID.
+func joined(some, more []*Entry) []*Entry {
+	if len(more) == 0 {
+		return some
+	}
+	all := slices.Concat(some, more)
+	slices.SortStableFunc(all, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
+	return slices.CompactFunc(all, func(a, b *Entry) bool { return a.ID == b.ID })
+}
+
 // waitsToTakeOff reports whether c changes old, which may be nil, and both can wait for a later slot.
 func (c *Commit) waitsToTakeOff(s *state, old *Entry) bool {
 	if s.version() < 5 || old == nil {
 		return false
 	}
-	return c.Window > 0 && !old.underWay(s.shownPresent.Load())
+	return c.Window > 0 && !old.mayHaveLeft(s.shownPresent.Load())
 }
 
 // leastDelay returns the delay from which to search for the plan that r asks for.

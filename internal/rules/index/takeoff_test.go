@@ -81,3 +81,71 @@ func TestAMissedTakeOffYieldsToAPlanThatWaitsLess(t *testing.T) {
 	change.Alternatives = []Alternative{{Plan: plan(pad(10*minute, 11*minute))}}
 	require.EqualValues(t, 5*second, p.must(Done, "a", change).Delay)
 }
+
+// delivery leaves its pad after 20 s.
+func delivery() *Commit {
+	return flight("order", pad(0, 20*second), disc(3000, 1000, 30, 20*second, 10*minute))
+}
+
+func TestAnActivatedFlightWaitsOnlyWhileItsDroneStandsOnItsPad(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		for name, c := range map[string]struct {
+			xM              float64
+			onGround, waits bool
+		}{"on its pad": {1000, true, gated}, "at a stop": {3000, true, false}, "in the air": {3000, false, false}} {
+			p := newPool(t, version)
+			f := p.fly("a", delivery())
+			fire := p.file("a", restriction("fire", pad(0, 30*minute)))
+			p.tick(minute)
+			p.report(f, c.xM, 0, minute, c.onGround)
+			require.Equal(t, c.waits, p.Check("a", delivery().over(f)).Outcome == Refused, name)
+			require.Equal(t, c.waits, p.must(Done, "a", delivery().window(hour).over(f).key(fire)).Delay == 30*minute, name)
+		}
+	})
+}
+
+func TestAClosedPadRefusesATakeOffThatIsOver(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		p.tick(minute)
+		require.Equal(t, Done, p.Check("a", delivery()).Outcome, "a start in the past is allowed")
+		fire := p.file("a", restriction("fire", pad(minute, 30*minute)))
+		if !gated {
+			p.fly("a", delivery())
+			return
+		}
+		require.Equal(t, ids(fire), ids(p.Check("a", delivery()).Conflicts...))
+		require.Equal(t, ids(fire), ids(p.must(Refused, "a", delivery()).Conflicts...))
+		require.True(t, p.must(Refused, "a", delivery().window(10*second)).WindowFull)
+		advised, _ := p.EarliestDelay("a", delivery())
+		require.EqualValues(t, 30*minute, advised)
+
+		either := delivery()
+		either.Alternatives = []Alternative{{Plan: plan(disc(3000, 1000, 30, 20*second, 10*minute))}}
+		require.Equal(t, 1, p.Check("a", either).Alternative, "a drone that has left is filed from where it is")
+		require.EqualValues(t, 30*minute, p.must(Created, "a", delivery().window(hour)).Delay)
+	})
+}
+
+func TestAClosedPadRefusesALateActivation(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		f := p.file("a", delivery())
+		p.tick(minute)
+		p.file("a", restriction("fire", pad(minute, 2*minute)))
+		if gated {
+			p.must(Refused, "a", &Activate{ID: f.ID})
+			p.tick(2 * minute)
+		}
+		p.must(Done, "a", &Activate{ID: f.ID})
+	})
+}
+
+func TestTheActivationOfAPostponedFlightIsRememberedForItsRepeat(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, minute)))
+	p.must(Done, "a", flight("f", pad(20*minute, 21*minute)).over(f))
+	p.must(Repeated, "a", &Activate{ID: f.ID, Named: Named{Call: 7}})
+	earlier, _ := p.Recall(FilingsOf("a"), 7, 1)
+	require.NotNil(t, earlier)
+}

@@ -50,17 +50,29 @@ func (e *Entry) padsAndMarks() []geo.Volume {
 		}
 		return len(takeOffs)+len(landings) == maxPlaces
 	})
-	for i := 0; i < e.Plan.Len(); i += e.Plan.Len()/trailMarks + 1 {
-		mark := middleOf(e.Plan, i).around(maxPadM, nearHeightM) // It is too wide to pass for a pad.
-		if len(marks) == 0 || geo.DistanceM(marks[len(marks)-1].Center, mark.Center) > maxPadM {
-			marks = append(marks, mark)
-		}
+	for i, each := 0, e.Plan.Len()/trailMarks+1; i < e.Plan.Len(); i += each {
+		marks = append(marks, markOver(e.Plan, i, min(i+each, e.Plan.Len())))
 	}
 	volumes := slices.Concat(takeOffs, marks, landings)
 	for i := range volumes {
 		volumes[i].Start, volumes[i].End = 0, 1
 	}
 	return volumes
+}
+
+// markOver returns a rectangle round some volumes of a plan, which is too wide to pass for a pad.
+// If no volume can be so large, it returns a circle on the first of them.
+func markOver(p *geo.Plan, from, to int) geo.Volume {
+	b := p.BoxAround(from, to).Grown(maxPadM)
+	corner := func(lng uint32, lat int32) geo.LngLat {
+		return Fix{Lng: inSteps(int32(lng)), Lat: inSteps(lat)}.Point()
+	}
+	west, east := b.West, b.West+b.Width
+	mark := geo.Volume{Polygon: []geo.LngLat{corner(west, b.South), corner(east, b.South), corner(east, b.North), corner(west, b.North)}, CeilingM: 1, End: 1}
+	if _, err := geo.NewPlan([]geo.Volume{mark}); err != nil {
+		return middleOf(p, from).around(maxPadM, nearHeightM)
+	}
+	return mark
 }
 
 // setTrail replaces a flight's trail. Either may be absent.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // cancelledUnheard returns a flight that has never reported, and whose tombstone has gone.
@@ -96,11 +96,18 @@ func TestACancelledDronesLandingDropsAFalseJump(t *testing.T) {
 	require.Empty(t, p.Hazards(f.ID))
 }
 
-func TestKnownIssueACancelledDroneInALongPolygonGetsItsHazardElsewhere(t *testing.T) {
-	p := newPool(t)
-	f := p.fly("a", flight("f", rectangle(900, 950, 30_000, 100, 0, hour)))
-	p.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
-	p.must(Done, "a", p.trailTo(f, 1000, false))
-	require.True(t, p.refusesAt(1000, 1000))
-	known.Issue(t, p.guards(f, 1000, 1000), "a drone in its own corridor has its hazard kilometres away")
+func TestACancelledDroneGetsItsHazardAnywhereAlongALongRoute(t *testing.T) {
+	var legs []geo.Volume
+	for n := range 40 {
+		legs = append(legs, rectangle(900+9000*float64(n), 950, 9000, 100, 0, hour))
+	}
+	for _, route := range [][]geo.Volume{{rectangle(900, 950, 60_000, 100, 0, hour)}, legs} {
+		for _, xM := range []float64{1000, 19_000, 60_000, -9000} {
+			p := newPool(t)
+			f := p.fly("a", flight("f", route...))
+			p.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
+			p.must(Done, "a", p.trailTo(f, xM, false))
+			require.Equal(t, xM > 0, p.guards(f, xM, 1000), xM)
+		}
+	}
 }

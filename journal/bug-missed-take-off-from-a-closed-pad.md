@@ -1,0 +1,21 @@
+# A missed take-off was cleared from a closed pad
+
+**Found by.** Independent testing of 89deb96, and of [the first fix](bug-take-off-in-the-past.md).
+
+**How it showed.** A drone stood on a pad under a restriction, and was told that it might fly. Its flight was new with a start in the past, or was activated late, or had been activated and was filed again with a window.
+
+**Cause.** The past blocks nobody, so a first volume that is over meets nothing. And any activated flight counted as under way once its start had passed, even if its drone said `ground`.
+
+**Fix.** A flight that has not left, and whose first volume is a pad that is over, is refused by any restriction that is over that pad now. One search serves filings, changes, activations, windows, alternatives and advice. An activated flight has not left while its drone's last word is `ground` from where the plan begins.
+
+| Option | Why not |
+|---|---|
+| Refuse or postpone every start in the past | The interface allows one, and a drone whose filing was undone needs it |
+| Test the pad against reservations too | At a hub the next flight always has the pad, so no drone that had left could be filed |
+| Take any `ground` for a wait | A drone at a stop on its way would have its whole plan moved |
+
+An activated flight that never reports still counts as having left, since nothing tells it from one that has.
+
+**Cost.** One search of one volume among the restrictions, for a plan whose first volume is over. A drone that left before its flight was activated must send a plan from where it is, if its pad has closed since. It needs pool version 5.
+
+**Test.** `index.TestAClosedPadRefusesATakeOffThatIsOver`, `index.TestAClosedPadRefusesALateActivation` and `index.TestAnActivatedFlightWaitsOnlyWhileItsDroneStandsOnItsPad`, at both versions. The index's model and the checker have learned the rule. `TestAnOverlapThatIsOverIsNoFlag` demanded just such an activation, so it now waits for the pad to open first.
