@@ -21,6 +21,7 @@ import (
 // difference is what makes a set hold an edition. lifts and strangers are as in index.Switch.
 type difference struct {
 	authority string
+	label     index.ImportLabel
 	// from is the set's edition just before it was read. If it is still in force, it is what was read.
 	from             index.SetEdition
 	stages           []*index.Stage
@@ -50,6 +51,7 @@ func (m *Import) held() map[index.ID]*index.Entry {
 
 func (m *Import) compare(file *geozone.File) *difference {
 	diff := &difference{authority: m.authority, from: m.index.SetEdition(m.authority, m.set)}
+	diff.label.File = m.pool.PrivateID(m.authority, "file/"+string(file.Digest[:])) // No flight's name has a slash.
 	gone, early := m.held(), !file.ValidFrom.IsZero()
 	inherited := map[index.ID]index.ID{}
 	// Earlier releases named namesakes by their place in the file, as R12 and R12#2.
@@ -78,8 +80,7 @@ func (m *Import) compare(file *geozone.File) *difference {
 		case old == nil && m.isOutsideSet(id):
 			diff.clash = invalid("file", "has the zone %s, whose id a restriction outside the set has taken; publish that under a new id, and lift %s", name, id)
 		case old == nil, !isZone(old, zone.Plan, notice), stranger && len(old.Notice.Admits) > 0:
-			commit := m.restriction(m.authority, id, index.Token{}, zone.Plan, notice)
-			diff.stages = append(diff.stages, &index.Stage{Authority: m.authority, ID: id, Fingerprint: commit.Fingerprint, Notice: commit.Notice, Plan: zone.Plan})
+			diff.stages = append(diff.stages, m.staged(id, zone.Plan, notice))
 			diff.changes = append(diff.changes, index.ZoneChange{ID: id, Zone: name, Was: old != nil, Is: true})
 			if stranger {
 				diff.strangers = append(diff.strangers, id)
@@ -95,6 +96,11 @@ func (m *Import) compare(file *geozone.File) *difference {
 	return diff
 }
 
+func (m *Import) staged(id index.ID, plan *geo.Plan, notice index.Notice) *index.Stage {
+	commit := m.restriction(m.authority, id, index.Token{}, plan, notice)
+	return &index.Stage{Authority: m.authority, ID: id, Fingerprint: commit.Fingerprint, Notice: commit.Notice, Plan: plan}
+}
+
 // isOutsideSet reports whether id is a restriction that no edition stands for, as when a lifted zone has been put back by hand.
 func (m *Import) isOutsideSet(id index.ID) bool {
 	e := m.index.Get(id)
@@ -103,7 +109,12 @@ func (m *Import) isOutsideSet(id index.ID) bool {
 
 // isZone reports whether e has a plan and a notice, whatever it admits.
 func isZone(e *index.Entry, plan *geo.Plan, notice index.Notice) bool {
-	return e.Notice.Reason == notice.Reason && e.Notice.Schedule == notice.Schedule && bytes.Equal(e.Plan.AppendBinary(nil), plan.AppendBinary(nil))
+	return e.Notice.Reason == notice.Reason && closes(e, plan, notice.Schedule)
+}
+
+// closes reports whether the zone e closes just the sky of a plan and its schedule.
+func closes(e *index.Entry, plan *geo.Plan, schedule string) bool {
+	return e.Notice.Schedule == schedule && bytes.Equal(e.Plan.AppendBinary(nil), plan.AppendBinary(nil))
 }
 
 // opened counts the zones that would be changed or lifted.
@@ -122,9 +133,12 @@ func (d *difference) checkEdition(named string) error {
 	if name, err := strconv.ParseUint(named, 10, 64); opened == 0 || err == nil && d.from.Is(name) {
 		return nil
 	}
-	what := fmt.Sprintf("this would change or lift %d of the set's zones and add %d, and has done none of that. "+
-		"A dry run lists them and gives the edition in force: to replace it, name it in If-Match (--if-match)",
-		opened, len(d.changes)-opened)
+	return wrongEdition(named, fmt.Sprintf("this would change or lift %d of the set's zones and add %d, and has done none of that", opened, len(d.changes)-opened))
+}
+
+// wrongEdition is the answer to an import that has not named the edition in force. what says what came of it.
+func wrongEdition(named, what string) error {
+	what += ". A dry run lists the differences and gives the edition in force: to replace it, name it in If-Match (--if-match)"
 	if named == "" || named == "*" {
 		return failure(http.StatusPreconditionRequired, index.NeedsToken.String(), "no edition is named; "+what)
 	}

@@ -7,6 +7,7 @@ package restrictions
 //
 // An import that changes or lifts a zone must name the edition that it replaces, so one that was held up on its
 // way opens nothing that a newer edition closed. One that only adds zones opens no sky, so it never loses a race.
+// One that does lose still closes its sky (lost.go).
 
 import (
 	"cmp"
@@ -40,6 +41,7 @@ const (
 var (
 	errOtherFile = failure(http.StatusGatewayTimeout, "outcome_unknown",
 		"an earlier try of this call imported zones that differ from this file's; to put this file in force, import it under a new key")
+	errKeyReused = invalid(client.KeyHeader, "has been used to import another file, so nothing has changed; import this file under a new key")
 	errNotStaged = failure(http.StatusServiceUnavailable, "no_majority",
 		"this node could not get the zones to the pool; nothing has changed, so try again or use another node")
 )
@@ -52,6 +54,8 @@ type Import struct {
 	sender index.ID
 	// replaces is the edition that the caller named, or "".
 	replaces string
+	// found is the edition that was in force when this try arrived.
+	found uint64
 	// earlier is the verdict with which an earlier try of the same call switched, or nil.
 	// forgotten is set if this node cannot tell whether one did.
 	earlier   *index.Verdict
@@ -72,8 +76,10 @@ func (d *Desk) BeginImport(ctx context.Context, c provider.Caller, set, replaces
 	if err == nil {
 		err = m.admit(ctx, c)
 	}
+	inForce := d.index.SetEdition(authority, set)
+	m.found = inForce.Until
 	if err == nil && m.earlier == nil { // A try that was given up before the set's last change must not even add a zone.
-		err = d.proposer.GuardRecord(ctx, d.index.SetEdition(authority, set).Since, index.UndoesNothing)
+		err = d.proposer.GuardRecord(ctx, inForce.Since, index.UndoesNothing)
 	}
 	if err != nil {
 		return nil, provider.Explain(err)
@@ -157,14 +163,22 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		if _, firstTried := attempts.CallOf(ctx); m.forgotten != nil && diff.from.Since > firstTried {
 			return nil, m.forgotten
 		}
-		if err := cmp.Or(diff.clash, diff.checkDate(file), diff.checkEdition(m.replaces)); err != nil {
+		if err := cmp.Or(diff.clash, diff.checkDate(file)); err != nil {
 			return nil, err
+		}
+		if refusal := diff.checkEdition(m.replaces); refusal != nil {
+			if !m.hasLostARace(diff) {
+				return nil, refusal
+			}
+			if diff = m.onlyClosing(diff); len(diff.stages) == 0 {
+				return nil, refusal
+			}
 		}
 		switch v, err := m.switchTo(ctx, caller, diff); {
 		case err != nil:
 			return nil, err
 		case v.Outcome.OK():
-			return diff.answer(v.Switched, v.Seq), nil
+			return m.answerSwitched(diff, v)
 		case v.Outcome != index.Behind:
 			return nil, provider.VerdictError(v)
 		}
@@ -173,17 +187,32 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 
 // answerRepeat answers a call of which an earlier try has switched.
 func (m *Import) answerRepeat(diff *difference) (*client.Imported, error) {
-	if diff.from.Is(m.earlier.Seq) && len(diff.changes) > 0 { // It is no refusal, since one file can also read differently later.
+	// Version 4 did not note the file. This is no refusal, since one file can also read differently later.
+	if !isLabelled(m.earlier) && diff.from.Is(m.earlier.Seq) && len(diff.changes) > 0 {
 		return nil, errOtherFile
 	}
-	return diff.answer(m.earlier.Switched, m.earlier.Seq), nil
+	return m.answerSwitched(diff, m.earlier)
+}
+
+func isLabelled(v *index.Verdict) bool { return v.Label != nil && *v.Label != index.ImportLabel{} }
+
+// answerSwitched answers with the verdict on the call's switch, which may be another try's.
+func (m *Import) answerSwitched(diff *difference, v *index.Verdict) (*client.Imported, error) {
+	switch {
+	case !isLabelled(v):
+	case v.Label.File != diff.label.File:
+		return nil, errKeyReused
+	case v.Label.Lost:
+		return nil, m.lostRace(len(v.Switched))
+	}
+	return diff.answer(v.Switched, v.Seq), nil
 }
 
 // switchTo stages a difference, and switches to that.
 func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference) (v *index.Verdict, err error) {
 	command := &index.Switch{
 		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
-		Lifts: diff.lifts, Strangers: diff.strangers, Follows: diff.from.Until, Sender: m.sender,
+		Lifts: diff.lifts, Strangers: diff.strangers, Follows: diff.from.Until, Sender: m.sender, Label: diff.label,
 	}
 	defer func() {
 		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.

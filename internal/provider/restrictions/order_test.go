@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"net/http"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -37,6 +37,18 @@ func eachClient(t *testing.T, test func(w world, request func() context.Context)
 			})
 		}
 	}
+}
+
+// beside returns every zone of e as it is, and each zone of a loser that e lacks.
+func (e edition) beside(loser edition) edition {
+	both := maps.Clone(e)
+	for name, lng := range loser {
+		if standing, held := e[name]; held && standing != lng {
+			name += "~2"
+		}
+		both[name] = lng
+	}
+	return both
 }
 
 func TestAnOlderImportUndoesNoLaterChange(t *testing.T) {
@@ -76,6 +88,9 @@ func TestAnOlderImportUndoesNoLaterChange(t *testing.T) {
 					replaces := inForce(w.far)
 					upload := arrange(w, func() { want = change(w) })
 					w.fails(http.StatusPreconditionFailed, errorOf(sendFor(request(), w.near, replaces, w.file(older), upload)))
+					if w.near.Index.PoolVersion() >= 5 {
+						want = want.beside(older)
+					}
 					w.holds(want)
 					require.NoError(w, errorOf(send(request(), w.near, w.file(older), nil)), "a new call may replace it")
 					w.holds(older)
@@ -120,16 +135,45 @@ func TestAnImportThatOnlyAddsLosesNoRace(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnImportThatLosesARaceLeavesItsNewZonesOpen(t *testing.T) {
-	var closed bool
+func TestAnImportThatLosesARaceStillClosesItsSky(t *testing.T) {
+	for _, asItSwitches := range []bool{false, true} {
+		eachClient(t, func(w world, request func() context.Context) {
+			named := inForce(w.far)
+			w.fails(http.StatusPreconditionFailed, w.afterARace(request(), older, newer, asItSwitches))
+			if w.near.Index.PoolVersion() < 5 {
+				w.holds(older)
+				return
+			}
+			both, afterRace := edition{"a": 0.01, "b": 0.05, "b~2": 0.02, "stadium": 0.06}, inForce(w.near)
+			w.holds(both)
+			w.fails(http.StatusPreconditionFailed, errorOf(sendFor(request(), w.near, named, w.file(newer), nil)))
+			require.Equal(w, afterRace, inForce(w.near), "a loser that has nothing more to close changes nothing")
+			w.fails(http.StatusPreconditionFailed, errorOf(sendFor(request(), w.near, named, w.file(edition{"b": 0.07, "b~3": 0.08}), nil)))
+			w.holds(both.beside(edition{"b~3": 0.08, "b~4": 0.07}))
+			require.Len(w, w.imports(newer).Zones, 6, "the next edition lists what it lifts")
+			w.holds(newer)
+		})
+	}
+}
+
+func TestOfTwoFirstImportsTheLoserClosesItsSkyToo(t *testing.T) {
 	inPool(t, options{}, func(w world) {
-		w.imports(first)
-		if err := w.afterARace(w.try("newer", 0), older, newer, false); err != nil {
-			w.fails(http.StatusPreconditionFailed, err)
-		}
-		closed = w.zone("stadium") != nil
+		w.fails(http.StatusPreconditionRequired, errorOf(sendFor(w.plain(), w.near, "", w.file(newer), func() { w.imports(older) })))
+		w.holds(older.beside(newer))
 	})
-	known.Issue(t, closed, "the import got 412, and its new zone is open")
+}
+
+func TestTheRepeatOfAnImportThatLostGetsItsFirstAnswer(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		named := w.imports(first).Edition
+		w.imports(older)
+		basis := w.far.Index.Seq()
+		_, lost := sendFor(w.try("call", 0), w.near, named, w.file(newer), nil)
+		w.fails(http.StatusPreconditionFailed, lost)
+		w.imports(older)
+		require.Equal(w, lost, errorOf(sendFor(w.try("call", basis), w.far, named, w.file(newer), nil)))
+		w.holds(older)
+	})
 }
 
 func TestATryThatWasGivenUpAddsNoZoneAndEndsNoOtherImport(t *testing.T) {

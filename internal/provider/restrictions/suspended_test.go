@@ -36,7 +36,7 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 		again, err := send(suspended, "call", basis, 300)
 		require.NoError(w, err)
 		require.Equal(w, first, again)
-		w.fails(504, errorOf(send(suspended, "call", basis, 900))) // That file is not in force, and never will be.
+		w.fails(400, errorOf(send(suspended, "call", basis, 900))) // That file is not in force, and never will be.
 		w.fails(403, errorOf(send(suspended, "another", basis, 300)))
 		require.Equal(w, cursor, n.Index.Cursor())
 	})

@@ -77,6 +77,8 @@ type Result struct {
 	SharedQueries int
 	// ZoneAnswers counts the queries beside imports of geozones, and Timelines the timelines, that were judged.
 	ZoneAnswers, Timelines int
+	// Reversals counts the calls that were repeated after a colleague had reversed them.
+	Reversals int
 	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
 	Recalled, NoRecords int
 	// Tiers counts the answers that could have had only one tier, and ProgressShown the nodes that had to clear a flight under faults.
@@ -95,6 +97,7 @@ func (r *Result) String() string {
 		r.Check.String(),
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
+		fmt.Sprintf("repeated %d calls that a colleague had reversed", r.Reversals),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
 		fmt.Sprintf("judged %d tiers, and %d times a node cleared a flight while faults were held for it", r.Tiers, r.ProgressShown),
 	}, r.Failures...)
@@ -269,6 +272,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	trusting.Go(func() { s.share(ctx, honest, r.journal) })
 	trusting.Go(func() { r.past.record(ctx, honest) })
 	trusting.Go(func() { s.reimport(ctx, honest, r.journal) })
+	trusting.Go(func() { s.repeatReversed(ctx, honest, r.journal) })
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.assure(ctx, honest, r.journal) })

@@ -52,7 +52,7 @@ type journal struct {
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
 	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries int
-	zoneAnswers, timelines, recalled, noRecords, progressShown             int
+	zoneAnswers, reversals, timelines, recalled, noRecords, progressShown  int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -192,7 +192,7 @@ func (j *journal) result(seed uint64) *Result {
 		Tiers: tiers, ProgressShown: j.progressShown, CalmStall: j.calmStall,
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, RevokedPasses: j.revokedPasses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
-		ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
+		ZoneAnswers: j.zoneAnswers, Reversals: j.reversals, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {

@@ -1,11 +1,13 @@
 package chaos
 
 // This file imports editions of a set of geozones, two at a time at different nodes. The older of the two
-// may be a lift, and may be held up on its way or cut short. The checker judges what a rival's queries show meanwhile.
+// may be a lift, and may be held up on its way, cut short, or repeated after the newer.
+// The checker judges what a rival's queries show meanwhile.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -65,27 +67,54 @@ func (s *street) reimport(ctx context.Context, stop <-chan struct{}, j *journal)
 // holdKey marks the context of an import that is to be held up. Its value is called just before the file is sent.
 type holdKey struct{}
 
-// holding is a link that does that.
+// holding is a link that does that, and loses the answers that deaf asks it to.
 type holding struct{ http.RoundTripper }
 
 func (h holding) RoundTrip(r *http.Request) (*http.Response, error) {
 	if hold, ok := r.Context().Value(holdKey{}).(func()); ok && strings.HasPrefix(r.URL.Path, "/v1/geozones/") && r.Header.Get(client.BasisHeader) != "0" {
 		hold()
 	}
-	return h.RoundTripper.RoundTrip(r)
+	answer, err := h.RoundTripper.RoundTrip(r)
+	if unheard, ok := r.Context().Value(deafKey{}).(*int); ok && err == nil && answer.StatusCode != http.StatusTooEarly {
+		*unheard = answer.StatusCode
+		return nil, errors.Join(errors.New("the answer was lost"), answer.Body.Close())
+	}
+	return answer, err
 }
 
-// importInto makes one try of m at a node, and also returns the set's new edition. hold runs once the try has its basis, and before it is sent.
-func (s *street) importInto(ctx context.Context, set string, node int, m check.Import, j *journal, hold func()) (_ check.Import, edition string) {
-	home := s.providers[0]
-	c, options := home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)), client.ImportOptions{Replaces: m.Replaces}
-	ctx = context.WithValue(ctx, holdKey{}, sync.OnceFunc(func() { m.Begun = time.Now(); hold() }))
-	var done *client.Imported
-	var err error
-	if m.Sent = time.Now(); len(m.Edition) == 0 {
-		done, err = c.LiftGeozones(ctx, set, options)
-	} else {
-		done, err = c.ImportGeozones(ctx, set, fileOf(m.Edition), options)
+// mishaps are what happens to an import on its way.
+type mishaps struct {
+	// hold, unless it is nil, runs once the first try has its basis, and before it is sent.
+	hold func()
+	// repeatAfter, unless it is nil, makes that try lose its answer. The call is repeated once it is closed.
+	repeatAfter <-chan struct{}
+}
+
+// importInto sends m to a node, and also returns the set's new edition.
+func (s *street) importInto(ctx context.Context, set string, node int, m check.Import, j *journal, way mishaps) (_ check.Import, edition string) {
+	home, options := s.providers[0], client.ImportOptions{Replaces: m.Replaces}
+	file := fileOf(m.Edition)
+	send := func(ctx context.Context, c *client.Client) (*client.Imported, error) {
+		if len(m.Edition) == 0 {
+			return c.LiftGeozones(ctx, set, options)
+		}
+		return c.ImportGeozones(ctx, set, file, options)
+	}
+	first := context.WithValue(ctx, holdKey{}, sync.OnceFunc(func() {
+		if m.Begun = time.Now(); way.hold != nil {
+			way.hold()
+		}
+	}))
+	if way.repeatAfter != nil {
+		first = deaf(first, &m.Unheard)
+	}
+	m.Sent = time.Now()
+	done, err := send(first, home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)))
+	if way.repeatAfter != nil && m.Unheard != 0 {
+		<-way.repeatAfter
+		if done, err = send(client.SameCall(ctx, err), home.unrecorded); errors.Is(err, client.ErrOutcomeUnknown) {
+			err = client.ErrOutcomeUnknown // The last try's status says nothing of the first.
+		}
 	}
 	m.Done, m.Status = time.Now(), client.StatusOf(err)
 	if m.Begun = cmp.Or(m.Begun, m.Done); err == nil {
@@ -95,7 +124,8 @@ func (s *street) importInto(ctx context.Context, set string, node int, m check.I
 	return m, edition
 }
 
-// race sends two more editions, each to replace the first. The older goes freely, waits until the newer has ended, or is cut short.
+// race sends two more editions, each to replace the first. The older goes freely, waits until the newer has ended,
+// or is cut short. It may also lose its answer, and is then repeated after the newer.
 func (s *street) race(ctx context.Context, set, first string, node int, j *journal) (older, newer check.Import) {
 	older, newer = check.Import{Edition: s.edition(1), Replaces: first}, check.Import{Edition: s.edition(2), Replaces: first}
 	if rand.N(4) == 0 {
@@ -104,22 +134,24 @@ func (s *street) race(ctx context.Context, set, first string, node int, j *journ
 	olderCtx, cut := context.WithCancel(ctx)
 	defer cut()
 	begun, newerDone := make(chan struct{}), make(chan struct{})
-	noteBegun, fate := sync.OnceFunc(func() { close(begun) }), rand.N(3)
+	noteBegun := sync.OnceFunc(func() { close(begun) })
 	go func() {
 		defer close(newerDone)
 		<-begun
 		pause(ctx, rand.N(importsApart))
-		newer, _ = s.importInto(ctx, set, node+1, newer, j, func() {})
+		newer, _ = s.importInto(ctx, set, node+1, newer, j, mishaps{})
 	}()
-	older, _ = s.importInto(olderCtx, set, node, older, j, func() {
-		noteBegun()
-		switch fate {
-		case 1:
-			<-newerDone
-		case 2:
-			time.AfterFunc(rand.N(importsApart), cut)
-		}
-	})
+	way := mishaps{hold: noteBegun}
+	switch rand.N(3) {
+	case 1:
+		way.hold = func() { noteBegun(); <-newerDone }
+	case 2:
+		way.hold = func() { noteBegun(); time.AfterFunc(rand.N(importsApart), cut) }
+	}
+	if rand.N(2) == 0 {
+		way.repeatAfter = newerDone
+	}
+	older, _ = s.importInto(olderCtx, set, node, older, j, way)
 	noteBegun()
 	<-newerDone
 	return older, newer
@@ -130,7 +162,7 @@ func (s *street) raceImports(ctx context.Context, set string, j *journal) error 
 	imports, done := make([]check.Import, 0, 3), make(chan struct{})
 	go func() {
 		defer close(done)
-		first, edition := s.importInto(ctx, set, node, check.Import{Edition: s.edition(0)}, j, func() {})
+		first, edition := s.importInto(ctx, set, node, check.Import{Edition: s.edition(0)}, j, mishaps{})
 		if imports = append(imports, first); first.Status == http.StatusOK {
 			older, newer := s.race(ctx, set, edition, node, j)
 			imports = append(imports, older, newer)

@@ -13,7 +13,7 @@ import (
 // Edition has the centre of each zone, by its name.
 type Edition map[string][2]float64
 
-// Import is one try of an import, or of a lift if its edition is empty. No two of a set have the same edition.
+// Import is one call of an import, or of a lift if its edition is empty. No two of a set have the same edition.
 type Import struct {
 	Edition Edition
 	// Replaces is the name of the edition that it was sent to replace. Each import lifts a zone of any other.
@@ -23,6 +23,21 @@ type Import struct {
 	// Status is 0 if there was no answer.
 	Status    int
 	Certified bool
+	// Unheard is the status of a first try whose answer was lost, if the call was then repeated.
+	Unheard int
+}
+
+func isVerdict(status int) bool {
+	return status == http.StatusOK || status == http.StatusPreconditionFailed
+}
+
+func (m *Import) mayHaveLost() bool {
+	return m.Status == http.StatusPreconditionFailed || m.Status != http.StatusOK && m.mayHaveLanded()
+}
+
+// lostTo reports whether m was refused because winner had replaced the edition that both named.
+func (m *Import) lostTo(winner *Import) bool {
+	return m.Status == http.StatusPreconditionFailed && m.Replaces != "" && m.Replaces == winner.Replaces
 }
 
 func (m *Import) mayHaveLanded() bool {
@@ -46,27 +61,74 @@ type Look struct {
 	Sent, Done time.Time
 }
 
+// beside returns what a set holds once loser has lost a race against e: every zone of e as it is, and all the sky of loser.
+func (e Edition) beside(loser Edition) Edition {
+	both := Edition{}
+	maps.Copy(both, e)
+	for name, centre := range loser {
+		if standing, held := e[name]; held && standing != centre {
+			name += "~2"
+		}
+		both[name] = centre
+	}
+	return both
+}
+
+// closes reports whether e has every zone of another edition, under its own name or beside that.
+func (e Edition) closes(other Edition) bool {
+	for name, centre := range other {
+		if e[name] != centre && e[name+"~2"] != centre {
+			return false
+		}
+	}
+	return true
+}
+
 // JudgeEditions checks a set that began empty, and returns the first rule that was broken, or nil.
 func JudgeEditions(imports []Import, looks []Look) *Violation {
+	for _, m := range imports {
+		if isVerdict(m.Unheard) && isVerdict(m.Status) && m.Status != m.Unheard {
+			return &Violation{Phantom, fmt.Sprintf("the import of %v got %d, and its repeat %d", m.Edition, m.Unheard, m.Status)}
+		}
+	}
 	for _, look := range looks {
-		shown := new(Import) // The empty set, which is older than any.
-		if len(look.Edition) > 0 {
-			at := slices.IndexFunc(imports, func(m Import) bool { return maps.Equal(m.Edition, look.Edition) })
-			if at < 0 {
-				return &Violation{AllOrNone, fmt.Sprintf("a query showed %v, which is no edition that was sent", look.Edition)}
-			}
-			if shown = &imports[at]; !shown.mayHaveLanded() {
-				return &Violation{Phantom, fmt.Sprintf("a query showed %v, whose import got %d", look.Edition, shown.Status)}
-			}
+		shown, broken := winnerShown(imports, look.Edition)
+		if broken != nil {
+			return broken
 		}
-		if at := slices.IndexFunc(imports, func(m Import) bool { return len(m.Edition) == 0 && m.mayHaveLanded() }); at >= 0 && len(look.Edition) == 0 {
-			shown = &imports[at]
-		}
-		for _, newer := range imports {
-			if settled := newer.Certified && newer.Done.Before(look.Sent); settled && newer.outlasts(shown) {
-				return &Violation{Fresh, fmt.Sprintf("a query showed %v, after the newer %v was acknowledged", look.Edition, newer.Edition)}
+		for _, m := range imports {
+			switch {
+			case !m.Done.Before(look.Sent):
+			case m.Certified && m.outlasts(shown):
+				return &Violation{Fresh, fmt.Sprintf("a query showed %v, after the newer %v was acknowledged", look.Edition, m.Edition)}
+			case m.lostTo(shown) && !look.Edition.closes(m.Edition):
+				return &Violation{Fresh, fmt.Sprintf("a query showed %v, after %v had lost its race and so closed its sky", look.Edition, m.Edition)}
 			}
 		}
 	}
 	return nil
+}
+
+// winnerShown returns the import whose whole edition a query has shown, alone or with a loser's sky beside it.
+func winnerShown(imports []Import, shown Edition) (*Import, *Violation) {
+	for _, m := range imports {
+		if m.mayHaveLanded() && maps.Equal(m.Edition, shown) {
+			return &m, nil
+		}
+	}
+	for _, m := range imports {
+		lost := func(loser Import) bool {
+			return loser.mayHaveLost() && maps.Equal(m.Edition.beside(loser.Edition), shown)
+		}
+		if m.mayHaveLanded() && slices.ContainsFunc(imports, lost) {
+			return &m, nil
+		}
+	}
+	if len(shown) == 0 {
+		return new(Import), nil // The empty set, which is older than any.
+	}
+	if at := slices.IndexFunc(imports, func(m Import) bool { return maps.Equal(m.Edition, shown) }); at >= 0 {
+		return nil, &Violation{Phantom, fmt.Sprintf("a query showed %v, whose import got %d", shown, imports[at].Status)}
+	}
+	return nil, &Violation{AllOrNone, fmt.Sprintf("a query showed %v, which is no edition that was sent", shown)}
 }

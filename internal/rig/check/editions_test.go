@@ -47,3 +47,20 @@ func TestOfTwoThatReplaceOneEditionNeitherUndoesTheOther(t *testing.T) {
 		require.NotNil(t, JudgeEditions(imports, []Look{{edition, s(9), s(10)}}), name)
 	}
 }
+
+func TestTheLoserOfARaceClosesItsSkyAndOpensNone(t *testing.T) {
+	s := func(second int64) time.Time { return time.Unix(second, 0) }
+	winner := Import{Edition: Edition{"a": {1}, "b": {2}}, Replaces: "7", Sent: s(1), Begun: s(2), Done: s(4), Status: 200, Certified: true}
+	loser := Import{Edition: Edition{"a": {3}, "c": {4}}, Replaces: "7", Sent: s(2), Begun: s(3), Done: s(8), Status: 412}
+	judge := func(shown Edition, sent int64) *Violation {
+		return JudgeEditions([]Import{winner, loser}, []Look{{shown, s(sent), s(sent + 1)}})
+	}
+	both := Edition{"a": {1}, "a~2": {3}, "b": {2}, "c": {4}}
+	require.Nil(t, judge(both, 9))
+	require.Nil(t, judge(winner.Edition, 7))
+	require.NotNil(t, judge(winner.Edition, 9), "the loser's sky is open")
+	require.NotNil(t, judge(Edition{"a": {1}, "b": {2}, "c": {4}}, 9), "its version of a zone is open")
+	require.NotNil(t, judge(Edition{"a": {3}, "b": {2}, "c": {4}}, 9), "it has moved the winner's zone")
+	loser.Unheard = 200
+	require.NotNil(t, judge(both, 9), "a repeat has had another verdict")
+}

@@ -9,6 +9,7 @@ package geozone
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,6 +42,8 @@ type File struct {
 	Zones []Zone
 	// ValidFrom is set if the file says that it, or any of it, is not in force yet.
 	ValidFrom time.Time
+	// Digest tells one file from another. Its zones cannot, since they depend on when it is read.
+	Digest [sha256.Size]byte
 }
 
 // Zone is one zone of a file.
@@ -111,7 +114,7 @@ func Read(content []byte, site *heights.Site, now time.Time) (*File, error) {
 		return nil, errors.New("has zones that cannot be read: " + strings.Join(problems, "; "))
 	}
 	markNamesakes(zones, features)
-	return &File{Zones: zones, ValidFrom: r.validFrom}, nil
+	return &File{Zones: zones, ValidFrom: r.validFrom, Digest: sha256.Sum256(content)}, nil
 }
 
 // markNamesakes makes every name unique. Admissions go with a name, so none depends on the

@@ -14,8 +14,8 @@ const (
 	NoEnd int64 = 253370764800 * second
 	// MaxReasonBytes bounds a restriction's reason.
 	MaxReasonBytes = 2000
-	// maxZoneBytes bounds the name of the zone that it was imported from.
-	maxZoneBytes = 256
+	// MaxZoneBytes bounds the name of the zone that it was imported from.
+	MaxZoneBytes = 256
 	// MaxScheduleBytes bounds that zone's schedule.
 	MaxScheduleBytes = 16 << 10
 	// MaxAdmits is the most reservations that one restriction admits.
@@ -127,8 +127,8 @@ func (n *Notice) check() *Verdict {
 	switch {
 	case len(n.Reason) > MaxReasonBytes || !utf8.ValidString(n.Reason):
 		return because(Invalid, "reason: must be text of at most %d bytes", MaxReasonBytes)
-	case len(n.Zone) > maxZoneBytes || !utf8.ValidString(n.Zone):
-		return because(Invalid, "zone: must be text of at most %d bytes", maxZoneBytes)
+	case len(n.Zone) > MaxZoneBytes || !utf8.ValidString(n.Zone):
+		return because(Invalid, "zone: must be text of at most %d bytes", MaxZoneBytes)
 	case len(n.Schedule) > MaxScheduleBytes:
 		return because(Invalid, "the zone's schedule must be at most %d bytes", MaxScheduleBytes)
 	}

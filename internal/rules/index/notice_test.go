@@ -55,7 +55,7 @@ func TestAPermanentRestrictionOutlastsEveryHorizon(t *testing.T) {
 func TestANoticeIsBounded(t *testing.T) {
 	p := newPool(t)
 	for _, bad := range []Notice{
-		{Reason: strings.Repeat("x", MaxReasonBytes+1)}, {Reason: "\xff"}, {Zone: strings.Repeat("x", maxZoneBytes+1)},
+		{Reason: strings.Repeat("x", MaxReasonBytes+1)}, {Reason: "\xff"}, {Zone: strings.Repeat("x", MaxZoneBytes+1)},
 		{Admits: []ID{{2}, {1}}}, {Admits: []ID{{}}}, {Admits: make([]ID, MaxAdmits+1)},
 	} {
 		p.must(Invalid, "a", fire().with(func(c *Commit) { c.Notice = &bad }))

@@ -39,9 +39,19 @@ type Switch struct {
 	Basis  uint64
 	// Abandons only drops the sheaf.
 	Abandons bool
+	// Label decides nothing. The verdict gives it back, so that a repeat of the call is told truly what was done.
+	Label ImportLabel
 
 	// readDates count only in version 4: see editions_sets.go.
 	readDates *importDates
+}
+
+// ImportLabel says which import a Switch is for. Version 4 has none, so there it is read as zero.
+type ImportLabel struct {
+	// File is a keyed hash of the import's file.
+	File ID
+	// Lost is set if the import has lost a race, and so only closes sky.
+	Lost bool
 }
 
 // ZoneChange is what a Switch did to one restriction.
@@ -66,6 +76,10 @@ func (c *Switch) fields(k *codec) {
 	k.array(c.Sender[:])
 	number(k, &c.Basis)
 	k.flag(&c.Abandons)
+	if k.gated >= 5 {
+		k.array(c.Label.File[:])
+		k.flag(&c.Label.Lost)
+	}
 }
 
 func (c *Switch) prepare(_ *state, party string) step {
@@ -241,6 +255,7 @@ func (e *edit) restriction(zone, old *Entry) *Entry {
 // apply makes the writes. New zones come first and lifts last, so that a stream too shows a zone's sky taken before it shows it given up.
 func (e *edit) apply() *Verdict {
 	s, v := e.s, &Verdict{Outcome: Done, Switched: make([]ZoneChange, 0, len(e.adds)+len(e.replacements)+len(e.lifts))}
+	v.Label = new(e.Label)
 	defer s.holdReads()()
 	note := func(was, is *Entry, named *Entry) {
 		v.Switched = append(v.Switched, ZoneChange{named.ID, named.Notice.zone(), was != nil, is != nil})

@@ -63,8 +63,9 @@ type Verdict struct {
 	Delay int64
 	// Alternative is the plan that they are about, as in Commit.Offered.
 	Alternative int
-	// Switched is what a Switch did.
+	// Switched is what a Switch did, and Label is that Switch's.
 	Switched []ZoneChange
+	Label    *ImportLabel
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
 

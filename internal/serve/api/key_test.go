@@ -15,9 +15,11 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/serve/api/apitest"
 )
 
@@ -106,7 +108,16 @@ func TestAKeyThatIsNotAirpactsIsIgnored(t *testing.T) {
 
 func TestAnotherFileUnderAnImportsKeyIsNotCalledImported(t *testing.T) {
 	t.Parallel()
-	n := serveOne(t)
+	importTwoFilesUnderOneKey(t, 4, http.StatusGatewayTimeout)
+	importTwoFilesUnderOneKey(t, 5, http.StatusBadRequest)
+}
+
+func atVersion(version versions.Pool) providertest.Options {
+	return providertest.Options{Charter: func(c *charter.Charter) { c.SetInForce(version) }}
+}
+
+func importTwoFilesUnderOneKey(t *testing.T, version versions.Pool, refused int) {
+	n := serve(t, providertest.New(t, atVersion(version)), "alpha-1")
 	expect := func(status int, key string, pads ...int) (next string) {
 		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, n.web.URL+"/v1/geozones/land", bytes.NewReader(zonesOver(pads...)))
 		require.NoError(t, err)
@@ -120,9 +131,14 @@ func TestAnotherFileUnderAnImportsKeyIsNotCalledImported(t *testing.T) {
 	key := expect(425, "airpact:daily", 0)
 	expect(200, key, 0)
 	expect(200, key, 0)
-	expect(504, key, 0, 1) // A 200 would say that the second zone is closed.
-	expect(504, expect(425, "airpact:daily", 0, 1), 0, 1)
+	expect(refused, key, 0, 1) // A 200 would say that the second zone is closed.
+	expect(refused, expect(425, "airpact:daily", 0, 1), 0, 1)
 	expect(200, expect(425, "airpact:another", 0, 1), 0, 1)
+	expect(200, key, 0)
+	if version >= 5 {
+		expect(refused, key, 0, 1, 2) // The set no longer shows what the first file held.
+	}
+	require.EqualValues(t, 2, n.Index.Usage("alpha").Entries)
 }
 
 func TestKnownIssueAKeyThatBeginsWithTwoNumbersIsTakenForANodes(t *testing.T) {

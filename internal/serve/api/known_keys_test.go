@@ -3,9 +3,7 @@ package api
 // These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
-	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,25 +13,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
-
-func TestKnownIssueASecondFileOfZonesUnderOneKeyClosesNothing(t *testing.T) {
-	var status int
-	var closed bool
-	synctest.Test(t, func(t *testing.T) {
-		n, do := direct(t)
-		put := func(key string, pads ...int) *httptest.ResponseRecorder {
-			time.Sleep(2 * time.Second)
-			header := http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.KeyHeader: {key}}
-			return do("PUT", "/v1/geozones/land", header, json.RawMessage(zonesOver(pads...)))
-		}
-		key := put("airpact:daily", 0).Header().Get(client.KeyHeader)
-		require.Equal(t, 200, put(key, 0).Code)
-		require.Equal(t, 200, put("", 0, 1).Code, "a colleague's")
-		status = put(key, 0, 1, 2).Code
-		closed = n.Index.Usage("alpha").Entries == 3
-	})
-	known.Issue(t, status != 200 || closed, "an import got 200, and its new zone is open")
-}
 
 func TestKnownIssueARepeatWithAnOrdinaryKeyUndoesAColleaguesChange(t *testing.T) {
 	var colleagues, inForce string

@@ -511,6 +511,7 @@ paths:
       description: |
         The file may have 64 MiB and 50,000 zones, and the answer may take more than 5 s. A file that cannot be read gets 400 and changes nothing.
         An import is all or nothing. One that would change or lift a zone gets 428 if it names no edition, and 412 if that is not in force.
+        One that has lost a race in that way opens no sky, but still adds zones for all that its file closes.
       parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
       requestBody:
         required: true

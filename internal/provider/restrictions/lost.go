@@ -1,0 +1,71 @@
+package restrictions
+
+// This file closes the sky of an import that has lost a race.
+//
+// Two colleagues each send a file to replace one edition. The older file finishes first, and the newer has one more
+// prohibited zone. No node can tell which is the newer, so the loser opens nothing, and all that it closes is closed.
+// Its new zones are added. Where the set has a zone with another plan, the loser's version is added beside that.
+// The next import that names the edition in force makes the set one file's again.
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// hasLostARace reports whether an import was sent for an edition that has since been replaced.
+// In version 4 a sibling would answer the repeat of such an import with 200, so there the loser changes nothing.
+func (m *Import) hasLostARace(diff *difference) bool {
+	_, err := strconv.ParseUint(m.replaces, 10, 64)
+	namedAnother, overtaken := err == nil, !diff.from.Is(m.found)
+	return m.index.PoolVersion() >= 5 && (namedAnother || overtaken)
+}
+
+// onlyClosing returns the difference that closes all the sky that whole does, and changes and lifts no zone.
+func (m *Import) onlyClosing(whole *difference) *difference {
+	diff := &difference{authority: whole.authority, from: whole.from, label: index.ImportLabel{File: whole.label.File, Lost: true}}
+	held := m.held()
+	// byName has the set's zones, and nil for a name that this import takes.
+	byName := make(map[string]*index.Entry, len(held))
+	for _, zone := range whole.stages {
+		byName[zone.Notice.Zone] = nil
+	}
+	for _, e := range held {
+		byName[e.Notice.Zone] = e
+	}
+	for _, zone := range whole.stages {
+		switch old := held[zone.ID]; {
+		case old == nil:
+			diff.stages = append(diff.stages, zone)
+		case !closes(old, zone.Plan, zone.Notice.Schedule):
+			if other := m.beside(zone, byName); other != nil {
+				diff.stages = append(diff.stages, other)
+			}
+		}
+	}
+	return diff
+}
+
+// beside returns a zone under the first free name of NAME~2, NAME~3 and so on, or nil if one of those closes its sky already.
+func (m *Import) beside(zone *index.Stage, byName map[string]*index.Entry) *index.Stage {
+	for notice, number := *zone.Notice, 2; ; number++ {
+		name, suffix := zone.Notice.Zone, "~"+strconv.Itoa(number)
+		notice.Zone = strings.ToValidUTF8(name[:min(len(name), index.MaxZoneBytes-len(suffix))], "") + suffix
+		id := index.BrandOf(m.proposer.Provider).On(index.ImportedID(m.authority, notice.Zone))
+		switch e, taken := byName[notice.Zone]; {
+		case e != nil && closes(e, zone.Plan, notice.Schedule):
+			return nil
+		case !taken && m.index.Get(id) == nil:
+			byName[notice.Zone] = nil
+			return m.staged(id, zone.Plan, notice)
+		}
+	}
+}
+
+// lostRace is the answer to an import that has lost a race, and added so many zones.
+func (m *Import) lostRace(added int) error {
+	return wrongEdition(m.replaces, fmt.Sprintf("the set has changed meanwhile, so this has changed and lifted no zone. "+
+		"It has added %d, so that all the sky of its file is closed", added))
+}
