@@ -102,13 +102,16 @@ func (w watcher) requireQuiet() {
 	eventually(w.t, "no alert", func() error { return judgeAlerts(w.t, samples(w.t, w.node), samples(w.t, w.node), others, 0) })
 }
 
-// require repeats a cause until all of some alerts would fire.
+// require repeats a cause until all of some alerts would fire. A cause may be counted some time after
+// it returns, so each interval begins with the scrape that ended the last, as it does for Prometheus.
 func (w watcher) require(cause func(), alerts ...string) {
 	w.t.Helper()
+	latest := samples(w.t, w.node)
 	eventually(w.t, fmt.Sprint(alerts), func() error {
-		before := samples(w.t, w.node)
+		before := latest
 		cause()
-		return judgeAlerts(w.t, before, samples(w.t, w.node), strings.Join(alerts, "|"), len(alerts))
+		latest = samples(w.t, w.node)
+		return judgeAlerts(w.t, before, latest, strings.Join(alerts, "|"), len(alerts))
 	})
 }
 
