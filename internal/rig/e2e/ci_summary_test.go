@@ -20,7 +20,7 @@ func TestCISummaryShowsTheErrorAndTheLogOfTheNodeThatItNames(t *testing.T) {
 
 	summary, err := exec.Command("../../../.ci/summary", writeFile(t, "pools FAILED 0 1\n"), logs).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(summary), "b-1 has stopped")
+	require.Contains(t, string(summary), "TestPool\n    b-1 has stopped\njobs:", "the last lines have the error too")
 	require.Contains(t, string(summary), "words of b-1")
 	require.NotContains(t, string(summary), "words of a-1")
 }
