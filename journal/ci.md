@@ -60,3 +60,7 @@ The run excuses only 2 s between two answered probes, and it saw no such gap. An
 ## An alert that a filing no longer raises
 
 `TestAlertsOfABadDisk` failed one run of four. It hangs a disk under filings, and demands `AirpactErrors`, which counts 504s. Since [a flight's name is saved first](name-before-commit.md), such a filing waits for the book, is never proposed, and rightly gets 503. It got 504 only if the disk hung between its two writes. The test now makes raw commits, which go straight to the log, and demands the same four alerts.
+
+## An alert that was counted between two scrapes
+
+`TestAlertsOfAStandardUSS` failed once in CI. It scraped a node, caused a refused notification, waited 1 s and scraped again. A 401 is now tried three times, 500 ms apart, so it is counted just as that second ends. A count that came while `promtool` ran was in no interval, 50 times running. Every test of an alert now begins an interval with the scrape that ended the last, as Prometheus does, so no count can be missed.

@@ -4,6 +4,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	// shortPatience, so an overload gets quick refusals and the line stays short. Refusals may empty it,
 	// so it goes on standing until there has been none for standsAfter.
 	standsAfter, shortPatience = time.Second, 100 * time.Millisecond
+	// An overload has passed once requests join at under 1/passedAt of their pace in about the last paceMemory.
+	passedAt, paceMemory = 4, 3 * time.Second
 	// sweepInterval is how often waits are checked. They share a timer, since setting one may wake a thread.
 	sweepInterval = 10 * time.Millisecond
 )
@@ -61,6 +64,26 @@ type line struct {
 	servedSince time.Time
 	// shedAt is when a waiter was last refused while the line stood.
 	shedAt time.Time
+	// newest is the last to have joined.
+	newest arrival
+}
+
+// arrival is one request's joining a line.
+type arrival struct {
+	since  time.Time
+	number int
+	// perSecond is the pace at which requests had joined until then.
+	perSecond float64
+}
+
+func (a arrival) next(now time.Time) arrival {
+	kept := math.Exp(-now.Sub(a.since).Seconds() / paceMemory.Seconds())
+	return arrival{since: now, number: a.number + 1, perSecond: kept*a.perSecond + 1/paceMemory.Seconds()}
+}
+
+// eased reports whether far fewer have joined behind an arrival than its pace would have brought.
+func (l *line) eased(a arrival, now time.Time) bool {
+	return l.newest.number-a.number < int(a.perSecond*now.Sub(a.since).Seconds()/passedAt)
 }
 
 func (l *line) stands(now time.Time) bool {
@@ -70,7 +93,10 @@ func (l *line) stands(now time.Time) bool {
 func (l *line) sheds(now time.Time) bool { return now.Sub(l.shedAt) < standsAfter }
 
 type waiter struct {
-	since, until time.Time
+	arrival
+	until time.Time
+	// stood is set if the line stood as it joined.
+	stood bool
 	// answer receives nil with a slot, or else the refusal.
 	answer chan error
 }
@@ -115,10 +141,8 @@ func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.
 		return nil
 	}
 	now := time.Now()
-	w := &waiter{since: now, until: now.Add(patience), answer: make(chan error, 1)}
-	if class != Urgent && l.stands(now) {
-		w.until = now.Add(shortPatience)
-	}
+	l.newest = l.newest.next(now)
+	w := &waiter{arrival: l.newest, until: now.Add(patience), stood: l.stands(now), answer: make(chan error, 1)}
 	if !deadline.IsZero() && (class == Urgent || deadline.Before(w.until)) {
 		w.until = deadline
 	}
@@ -200,16 +224,25 @@ func (s *Scheduler) sweep() {
 	}
 }
 
-// refuseLate refuses those whose patience has run out.
+// hurries reports whether shortPatience has run out for a waiter.
 //
 // In an overload's first second, a thousand requests may join a line that does not stand yet. If they waited
 // out their patience, they would keep all of their client's connections, and its later calls would get no answer.
 // So while a line sheds, shortPatience holds for those who joined earlier too.
+func (l *line) hurries(w *waiter, now time.Time) bool {
+	return (w.stood || l.sheds(now)) && now.Sub(w.since) >= shortPatience
+}
+
+// refuseLate refuses those whose patience has run out.
+//
+// A line still stands when an overload has passed, and any hiccup would then refuse a light load.
+// So nobody is hurried from the first waiter on behind whom the load has eased.
 func (l *line) refuseLate(now time.Time, refusal error) {
 	for class, waiters := range l.waiters {
-		hurried := Class(class) != Urgent && l.sheds(now)
+		pressed := Class(class) != Urgent
 		l.waiters[class] = slices.DeleteFunc(waiters, func(w *waiter) bool {
-			late := !now.Before(w.until) || hurried && now.Sub(w.since) >= shortPatience
+			pressed = pressed && !l.eased(w.arrival, now)
+			late := !now.Before(w.until) || pressed && l.hurries(w, now)
 			if late {
 				w.answer <- refusal
 			}

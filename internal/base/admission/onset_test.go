@@ -37,3 +37,44 @@ func TestALongBurstThatNobodyFollowsIsServedWhole(t *testing.T) {
 		require.Len(t, plans.waits["served"], 1800)
 	})
 }
+
+// The node is slow for half a second just as the load falls to a quarter of what it can do.
+func TestOnceAnOverloadHasPassedAHiccupRefusesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		var during, after tally
+		for range 9000 {
+			time.Sleep(time.Second / 3000)
+			during.send(s, "one", Write, time.Millisecond)
+		}
+		for i := range 750 {
+			time.Sleep(time.Second / 250)
+			cost := time.Millisecond
+			if i < 50 {
+				cost = 10 * time.Millisecond
+			}
+			after.send(s, "one", Write, cost)
+		}
+		during.all.Wait()
+		after.all.Wait()
+		require.NotEmpty(t, during.waits["over_share"])
+		require.Len(t, after.waits["served"], 750)
+	})
+}
+
+func TestAnOverloadThatOnlyEasesSoonGetsQuickRefusalsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		var stages [3]tally
+		for stage, perSecond := range []int{3000, 200, 200} {
+			for range 8 * perSecond {
+				time.Sleep(time.Second / time.Duration(perSecond))
+				stages[stage].send(s, "one", Write, 10*time.Millisecond)
+			}
+		}
+		for stage := range stages {
+			stages[stage].all.Wait()
+		}
+		require.LessOrEqual(t, stages[2].longest("over_share"), shortPatience+3*sweepInterval)
+	})
+}
