@@ -1,19 +1,13 @@
-# A drone under a restriction gets no way out
-
-This bug is open.
+# A drone under a restriction got no way out
 
 **Found by.** Independent testing of 89deb96.
 
 **How it showed.** A restriction came over a drone that was 130 m inside its edge. Plans to turn back, to leave sideways and to land all got 409.
 
-**Cause.** A new plan may keep an overlap only inside the old plan's volumes and times: see `overlap_kept.go`.
+**Cause.** A new plan could keep an overlap only inside the old plan's volumes and times: see `overlap_kept.go`.
 
-**Options.** These were weighed on paper, and none was built for this release. A refusal is better than a wrong clearance.
+**Fix.** From pool version 5, a drone inside a restriction or a hazard may also have [a room](a-way-out.md) that leads outward or down.
 
-| Option | Why not |
-|---|---|
-| Grant any smaller or shorter overlap | A quick crossing by a new line is one |
-| Grant the old outlines at other times and heights | A drone could go back into a closure that it has left, or land in its middle, and a chain of plans could stay for ever |
-| Grant a room round the drone's place | The index knows a position only to 100 m and 14 s, and a plan needs its margins. A room that holds both also crosses a narrow closure |
+**Cost.** A change of a flight that reports costs its node one search for flags. If the drone is in a closure, the commit shows rivals its position to 10 m. Its room is drawn in the ordered step, under a meter of about 12 ms, and its provider pays for that work.
 
-**Test.** `index.TestKnownIssueADroneUnderARestrictionGetsNoWayOut`.
+**Test.** Those of `index/way_out_test.go`, and `provider.TestADroneUnderAHazardMayLandWhereItLastReported`.

@@ -236,11 +236,22 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
+		if a.replaces {
+			a.commit.Drone = a.p.positions.trapped(ctx, a.p.index, a.commit.ID)
+		}
 		if a.takeKey(ctx, last); ctx.Err() != nil {
 			return nil, ErrTooLong
 		}
 		return &a.commit, nil
-	}, isTemporaryOrMissed)
+	}, func(v *index.Verdict) bool { return isTemporaryOrMissed(v) || a.lackedDrone(ctx, v) })
+}
+
+// lackedDrone reports whether a change was refused by a closure over its drone, which this node has heard of only since.
+func (a *filing) lackedDrone(ctx context.Context, v *index.Verdict) bool {
+	if !a.replaces || v.Outcome != index.Refused || a.commit.Drone != nil {
+		return false
+	}
+	return a.p.positions.trapped(ctx, a.p.index, a.commit.ID) != nil
 }
 
 // retakeDetails is for a change that names no version. A colleague may change the details while it is on

@@ -90,6 +90,17 @@ func (s *positions) get(id index.ID) (Position, error) {
 	return at, nil
 }
 
+// trapped returns where a flight's drone is, if it needs a way out of a restriction or a hazard. Otherwise it returns nil.
+func (s *positions) trapped(ctx context.Context, x *index.Index, id index.ID) *index.Fix {
+	s.mu.Lock()
+	at, known := s.reports[id]
+	s.mu.Unlock()
+	if !known {
+		return nil
+	}
+	return x.Reader(ctx).Trapped(id, at.exact())
+}
+
 func (s *positions) keep(wanted func(index.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

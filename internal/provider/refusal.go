@@ -87,6 +87,7 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
+	commit.Drone = p.positions.trapped(ctx, p.index, commit.ID)
 	reader := p.index.Reader(ctx)
 	v, err := reader.Check(p.id, commit)
 	if err != nil {

@@ -34,6 +34,12 @@ func (p *Plan) OutlineHolds(i int, at LngLat) bool {
 	return o.near(at.point(), rimM)
 }
 
+// OutlineHolds is the plan's method of that name, at m's cost.
+func (m *Meter) OutlineHolds(p *Plan, i int, at LngLat) bool {
+	o := m.outline(p, i, new(room))
+	return o.near(at.point(), rimM)
+}
+
 // SharedLiesIn reports whether all the ground that outline i of a shares with
 // outline j of b lies in some outlines of c. A part that reaches 2 m beyond them
 // always makes the answer no. Each test of a square against an outline takes one

@@ -68,6 +68,8 @@ type Conduct struct {
 	presumed *sketch
 	// replacedKey is that of a pass which the drone may still be using, or zero: see pass_replaced.go.
 	replacedKey PassKey
+	// exits are the latest ways out of closures that it has been given: see way_out.go.
+	exits []exit
 
 	sightings
 }
@@ -91,6 +93,7 @@ func (c *Conduct) fields(k *codec) {
 		c.landing.fields(k)
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
+		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })
 		replaced := c.replacedKey != PassKey{}
 		if k.flag(&replaced); replaced {
 			k.array(c.replacedKey[:])
@@ -100,7 +103,7 @@ func (c *Conduct) fields(k *codec) {
 
 // forgetWhereabouts drops all that says where the drone was.
 func (c *Conduct) forgetWhereabouts() {
-	c.Places, c.landing, c.flown, c.presumed = nil, landing{}, nil, nil
+	c.Places, c.landing, c.flown, c.presumed, c.exits = nil, landing{}, nil, nil, nil
 }
 
 // WithoutPositions returns a copy of e that says nothing of where its drone was.
@@ -191,9 +194,13 @@ func (e *Entry) dropFalseJumps(old *Entry, dated int64) {
 }
 
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
-func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
+// out is the commit's, and may be nil.
+func (s *state) followNewPlan(r row, e *Entry, sh *shape, out *wayOut) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
+	if out != nil {
+		e.exits = out.exits()
+	}
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
 	if s.version() >= 5 {
 		e.Places, e.flown = old.Places.rebooked(old.Plan, e.Plan, s.present()), s.flownBefore(old)

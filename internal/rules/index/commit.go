@@ -23,6 +23,8 @@ type filing struct {
 	alternative int
 	// places is the test of drones' places, from the commit's turn on.
 	places *placeTest
+	// wayOut is set from then on too, if the drone is in a restriction or a hazard.
+	wayOut *wayOut
 	// granted is the plan at the delay last found, and weight is its weight. barring lists the
 	// regions that are closed to it under the rules barredUnder.
 	granted     *shape
@@ -125,6 +127,10 @@ func (f *filing) meetPlaces(s *state) {
 	} else if f.survey.window > f.survey.from {
 		f.places.bar(f.survey, f.delayFromClosedPad(s, f.survey))
 	}
+	if f.Drone != nil {
+		f.wayOut = newWayOut(s, s.get(f.ID), *f.Drone)
+		f.places.wayOut = f.wayOut
+	}
 }
 
 // derive works out what follows from the granted plan, unless it has already.
@@ -189,6 +195,9 @@ func (f *filing) apply(s *state) *Verdict {
 	if f.places != nil {
 		s.draw(f.party, f.places.work-baseWork)
 	}
+	if f.wayOut != nil {
+		f.wayOut.charge(s, f.party)
+	}
 	if f.Trial && v.Outcome == Done {
 		deferred = true
 	} else if v.Outcome != Costly {
@@ -216,7 +225,7 @@ func (f *filing) apply(s *state) *Verdict {
 	switch {
 	case !e.isFlight() || !e.State.Flying():
 	case !s.before4.Load():
-		return v.about(s.followNewPlan(old, e, f.granted))
+		return v.about(s.followNewPlan(old, e, f.granted, f.wayOut))
 	case !s.former.Load():
 		return v.about(s.replan(old, e, f.granted))
 	}
@@ -244,6 +253,9 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
+	if f.wayOut != nil {
+		f.wayOut.leaving = nil
+	}
 	after := geo.Always
 	hits, deferred := f.survey.overlapped(after)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full}
@@ -255,7 +267,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
 		after = s.shownNow.Load()
 		hits, _ = f.survey.overlapped(after)
-		v.Conflicts = f.conflicts(s, hits, after)
+		v.Conflicts = f.wayOut.excuse(f.conflicts(s, hits, after), f.survey.shape, after)
 		if len(v.ClosedRegions) > 0 {
 			v.ClosedRegions = f.closedRegions(s, after)
 		}

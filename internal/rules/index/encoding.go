@@ -100,6 +100,9 @@ func (c *Commit) fields(k *codec) {
 	if !k.former && k.before4 {
 		number(k, &c.sighted)
 	}
+	if k.gated >= 5 && optional(k, &c.Drone) {
+		c.Drone.fields(k)
+	}
 	if !k.former {
 		number(k, &c.Seal)
 	}

@@ -115,6 +115,8 @@ type placeTest struct {
 	self   ID
 	// flying is the plan in force, if the flight's drone may be in the air.
 	flying *geo.Plan
+	// wayOut is the command's, or nil.
+	wayOut *wayOut
 	// now is pool time. The command is answered by mayBeBy even if only one clock is right, and
 	// by is the same unless that is far past the present. by <= mayBeBy.
 	now, by, mayBeBy int64
@@ -242,9 +244,11 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 		shared.FloorM, shared.CeilingM = max(shared.FloorM, theirs.FloorM), min(shared.CeilingM, theirs.CeilingM)
 		return k != nil && k.extentHeldFrom(t.now, shared, pair.i, pair.Space, pair.j, &budget, m) == t.now
 	}
+	passes := func(pair placePair) bool {
+		return !m.OutlinesOverlap(p, pair.i, pair.Space, pair.j) || t.wayOut.passes(pair, p, m) || kept(pair)
+	}
 	for _, pair := range pairs {
-		passes := !m.Over() && (!m.OutlinesOverlap(p, pair.i, pair.Space, pair.j) || kept(pair))
-		if passes && !m.Over() {
+		if !m.Over() && passes(pair) && !m.Over() {
 			continue
 		}
 		b.delay = max(b.delay, t.by+placeGuard-p.Extent(pair.i).Start)

@@ -1,0 +1,162 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A restriction or a hazard comes over a drone that is heading for its middle. The drone may keep its old plan
+// (overlap_kept.go), but it ought to turn back or land, and either needs sky in that closure which it does not hold.
+//
+// So a drone that is inside a closure may also have the room from there to the nearer edges, or to the ground
+// (way_out_room.go). One that is outside gets none, so nobody enters. The flight remembers where and when it was first
+// given that room, and later plans get the same one. So no chain of plans creeps across the closure, or stays in it.
+
+const (
+	// maxExits is how many closures a drone can be leaving at once.
+	maxExits = 8
+	// closureLead is how soon before a closure begins a drone in its space counts as inside it.
+	closureLead = 60 * second
+	// keepOffM is how far a way out of a hazard stays from the position of the drone that caused it.
+	keepOffM = 100
+)
+
+// exit is where and when a flight was first given a way out of one version of a closure.
+type exit struct {
+	closure Token
+	from    Fix
+	since   int64
+}
+
+func (x *exit) fields(k *codec) {
+	k.array(x.closure[:])
+	x.from.fields(k)
+	number(k, &x.since)
+}
+
+// Trapped returns a Commit's Drone, given a flight's latest report. It is nil unless the report is recent and puts the drone in a closure.
+func (r *Reader) Trapped(flight ID, last Report) *Fix {
+	e, present := r.s.get(flight), r.s.shownPresent.Load()
+	if r.s.version() < 5 || e == nil || last.OnGround {
+		return nil
+	}
+	if place := e.Places.Believed(); place == nil || last.Time < max(place.Dated, present-longestStand) {
+		return nil
+	}
+	at := fixAt(last.Point, last.AltitudeM, 1)
+	standing, _ := r.Standing(e) // If the request is out of time, its next step says so.
+	traps := func(closure *Entry) bool { // Rounding must not put the drone inside.
+		holds := func(i int) bool { return spaceHolds(closure.Plan, i, last.Point, last.AltitudeM) }
+		return closure.Kind != Reservation && slices.ContainsFunc(sectionOf(closure.Plan, at, present, r.meter).volumes, holds)
+	}
+	if !slices.ContainsFunc(standing.Flags, traps) {
+		return nil
+	}
+	return &at
+}
+
+// traps reports whether e is a restriction or a hazard that has a drone inside it.
+func (e *Entry) traps(drone Fix, present int64, m *geo.Meter) bool {
+	return e.Kind != Reservation && sectionOf(e.Plan, drone, present, m).holds(drone.box())
+}
+
+// wayOut is what one commit's drone may have of the closures that it is in. Its meter serves all the commit's plans.
+type wayOut struct {
+	flight  *Entry
+	drone   Fix
+	present int64
+	meter   *geo.Meter
+	rooms   map[Token]*geo.Plan
+	// leaving are the closures that the plan which was judged last is let out of.
+	leaving []*Entry
+}
+
+// newWayOut returns nil unless the flight's place bears out where the commit says that its drone is. The flight may be nil.
+func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
+	if s.version() < 5 || flight == nil {
+		return nil
+	}
+	place := flight.Places.Believed()
+	switch {
+	case place == nil, !drone.valid():
+		return nil
+	case geo.DistanceM(place.Point(), drone.Point()) > driftShare*NonconformingRadiusM+heldAcrossM:
+		return nil
+	case max(place.AltitudeM-drone.AltitudeM, drone.AltitudeM-place.AltitudeM) > driftHeightM+altitudeStepM:
+		return nil
+	}
+	return &wayOut{flight: flight, drone: drone, present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork), rooms: map[Token]*geo.Plan{}}
+}
+
+// charge takes the work from a provider's budget. An empty one stops no drone, but then the provider's next commands wait.
+func (w *wayOut) charge(s *state, party string) {
+	work := min(w.meter.Spent(), wayOutWork)
+	if work > baseWork+s.spareWork(party, 0) {
+		s.accounts[party].tolls.usual.add(work, s.clock.steady, usualRefill)
+	}
+	s.draw(party, work)
+}
+
+// excuse returns a plan's conflicts, less the closures that its part after a time only leaves or lands in. w may be nil.
+func (w *wayOut) excuse(conflicts []*Entry, next *shape, after int64) (left []*Entry) {
+	if w == nil {
+		return conflicts
+	}
+	for _, e := range conflicts {
+		if len(w.leaving) < maxExits && w.leaves(e, next, after) {
+			w.leaving = append(w.leaving, e)
+		} else {
+			left = append(left, e)
+		}
+	}
+	return left
+}
+
+func (w *wayOut) leaves(closure *Entry, next *shape, after int64) bool {
+	room, known := w.rooms[closure.Token]
+	if !known && !w.meter.Over() && closure.traps(w.drone, w.present, w.meter) {
+		own := w.exitFrom(closure).room(closure.Plan, after, w.meter)
+		if room, _ = geo.NewPlan(slices.Concat(own, w.flight.Plan.Volumes())); room == nil { // Together they are too many.
+			room, _ = geo.NewPlan(own)
+		}
+		w.meter.Spend(int(freeWork(w.flight.Plan)))
+	}
+	w.rooms[closure.Token] = room
+	return room != nil && newKeeper(room, next, false).keeps(closure.Plan, w.meter).keptAfter(after) && !w.meter.Over()
+}
+
+func (w *wayOut) exitFrom(closure *Entry) exit {
+	if at := slices.IndexFunc(w.flight.exits, func(x exit) bool { return x.closure == closure.Token }); at >= 0 {
+		return w.flight.exits[at]
+	}
+	return exit{closure.Token, w.drone, w.present}
+}
+
+// exits returns the flight's, once the plan that was judged last is granted.
+func (w *wayOut) exits() []exit {
+	all := slices.Clone(w.flight.exits)
+	for _, closure := range w.leaving {
+		used := w.exitFrom(closure)
+		all = append(slices.DeleteFunc(all, func(x exit) bool { return x == used }), used)
+	}
+	return all[max(0, len(all)-maxExits):]
+}
+
+// passes reports whether volume i of a plan may overlap a place. w may be nil.
+//
+// A stray's place is as wide as its hazard, and would refuse every way out of that. So only its middle does.
+func (w *wayOut) passes(pair placePair, p *geo.Plan, m *geo.Meter) bool {
+	switch {
+	case w == nil || !slices.ContainsFunc(w.leaving, func(e *Entry) bool { return e.Flight == pair.flight }):
+		return false
+	case pair.Course == noCourse:
+		return pair.Dated == 0 // It is a declared volume, which has no middle.
+	case pair.Course != offPlan, !isCylinder(pair.Space.Volume(pair.j)):
+		return false
+	}
+	middle := pair.around(keepOffM, nearHeightM)
+	middle.End = spaceSpan
+	near, err := geo.NewPlan([]geo.Volume{middle})
+	return err == nil && !m.OutlinesOverlap(p, pair.i, near, 0)
+}
