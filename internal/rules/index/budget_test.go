@@ -191,7 +191,7 @@ func TestReplicasAgreeOnCostlyShapes(t *testing.T) {
 		var want []*Verdict
 		var waiting []logged
 		send := func(party string, c Command) *Verdict {
-			log, want = append(log, logged{party, Encode(first.fresh(c))}), append(want, first.send(party, c))
+			log, want = append(log, logged{party, first.Encode(first.fresh(c))}), append(want, first.send(party, c))
 			outcomes[want[len(want)-1].Outcome]++
 			return want[len(want)-1]
 		}

@@ -83,7 +83,7 @@ func TestAChoiceIsTheBestOfItsPlansWheneverItWasPrepared(t *testing.T) {
 		}
 		for i, command := range commands {
 			for len(prepared) < min(len(commands), i+1+r.IntN(8)) {
-				prepared = append(prepared, early.Prepare(parties[len(prepared)%5], Encode(commands[len(prepared)])))
+				prepared = append(prepared, early.Prepare(parties[len(prepared)%5], early.Encode(commands[len(prepared)])))
 			}
 			best, least := -1, geo.Forever
 			c, files := command.(*Commit)
@@ -95,7 +95,7 @@ func TestAChoiceIsTheBestOfItsPlansWheneverItWasPrepared(t *testing.T) {
 			party := parties[i%5]
 			if c, ok := command.(*Close); ok && late.Get(c.ID) != nil {
 				party = late.Get(c.ID).Owner
-				prepared[i] = early.Prepare(party, Encode(c))
+				prepared[i] = early.Prepare(party, early.Encode(c))
 			}
 			v, w := early.Apply(party, prepared[i]).(*Verdict), late.send(party, command)
 			require.Equal(t, w.Outcome, v.Outcome)
