@@ -45,7 +45,7 @@ func (r *Reader) Trapped(flight ID, last Report) *Fix {
 		return nil
 	}
 	at := fixAt(last.Point, last.AltitudeM, 1)
-	standing, _ := r.Standing(e) // If the request is out of time, its next step says so.
+	standing, _ := r.Standing(e)         // If the request is out of time, its next step says so.
 	traps := func(closure *Entry) bool { // Rounding must not put the drone inside.
 		holds := func(i int) bool { return spaceHolds(closure.Plan, i, last.Point, last.AltitudeM) }
 		return closure.Kind != Reservation && slices.ContainsFunc(sectionOf(closure.Plan, at, present, r.meter).volumes, holds)
