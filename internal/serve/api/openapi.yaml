@@ -6,7 +6,8 @@ info:
   description: |
     The HTTP interface of an Airpact node. Any node of your provider serves any call.
 
-    Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
+    Every request is answered within 5 s, apart from event streams, backups, restores and imports of geozones.
+    After 429 or 503 nothing has changed. After 504 or a
     broken connection, repeat the same request, at any node, to learn its outcome. Give each write an `Idempotency-Key`
     that begins with `airpact:`.
     Unknown fields and parameters are refused, and so are empty and repeated parameters.
@@ -155,7 +156,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [results]
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/ReportResult"}}
@@ -208,7 +208,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [volumes]
                 properties:
                   volumes: {$ref: "#/components/schemas/Volumes"}
@@ -218,7 +217,6 @@ paths:
                     description: The same for each cruising height after the first.
                     items:
                       type: object
-                      additionalProperties: false
                       required: [volumes]
                       properties:
                         volumes: {$ref: "#/components/schemas/Volumes"}
@@ -389,7 +387,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [reservations]
                 properties:
                   reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
@@ -538,7 +535,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [terms]
                 properties:
                   terms: {type: array, items: {$ref: "#/components/schemas/Terms"}}
@@ -569,7 +565,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [subscriptions]
                 properties:
                   subscriptions: {type: array, items: {$ref: "#/components/schemas/Subscription"}}
@@ -722,7 +717,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [operators]
                 properties:
                   operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
@@ -811,7 +805,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [credentials]
                 properties:
                   credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
@@ -965,7 +958,6 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [added, left_out]
                 properties:
                   added: {type: integer}
@@ -997,14 +989,12 @@ paths:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
                 required: [evidence]
                 properties:
                   evidence:
                     type: array
                     items:
                       type: object
-                      additionalProperties: false
                       required: [kind, proof]
                       properties: {kind: {type: string}, party: {type: string}, proof: {type: string, format: byte}}
         default: {$ref: "#/components/responses/Error"}
@@ -1149,7 +1139,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [flights]
             properties:
               flights: {type: array, items: {$ref: "#/components/schemas/Flight"}}
@@ -1171,7 +1160,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [operator, flight]
             properties:
               operator: {type: string}
@@ -1191,7 +1179,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [zones, edition]
             properties:
               edition: {type: string, description: "The set's edition: the new one, or for a dry run the one in force."}
@@ -1200,7 +1187,6 @@ components:
                 type: array
                 items:
                   type: object
-                  additionalProperties: false
                   required: [zone, change]
                   properties:
                     zone: {type: string, description: "The set, the country and the identifier, between slashes."}
@@ -1214,7 +1200,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [steps]
             properties:
               next: {type: string}
@@ -1222,7 +1207,6 @@ components:
                 type: array
                 items:
                   type: object
-                  additionalProperties: false
                   required: [event]
                   properties:
                     at: {type: string, format: date-time}
@@ -1241,7 +1225,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [format, pool, reservation, kind, provider, priority, token, volumes, assurance, charter_version, witnesses]
             properties:
               format: {type: integer, enum: [2]}
@@ -1258,7 +1241,6 @@ components:
                 type: array
                 items:
                   type: object
-                  additionalProperties: false
                   required: [node, at, signature]
                   properties:
                     node: {type: string}
@@ -1308,7 +1290,6 @@ components:
         application/json:
           schema:
             type: object
-            additionalProperties: false
             required: [error]
             properties:
               error: {$ref: "#/components/schemas/Problem"}
@@ -1329,14 +1310,12 @@ components:
     Polygon: {type: array, minItems: 3, items: {$ref: "#/components/schemas/Point"}}
     Circle:
       type: object
-      additionalProperties: false
       required: [center, radius_m]
       properties:
         center: {$ref: "#/components/schemas/Point"}
         radius_m: {type: number, format: double}
     Area:
       type: object
-      additionalProperties: false
       description: |
         A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above` says otherwise. Both ranges are half-open,
         and a bound that is left out is no bound.
@@ -1365,7 +1344,6 @@ components:
       description: When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
       items:
         type: object
-        additionalProperties: false
         required: [name, point, earliest, latest]
         properties:
           name: {type: string, description: 'Its place in the route, such as "waypoint 2" or "line 5".'}
@@ -1440,7 +1418,6 @@ components:
         loiter_radius_m: {type: number, format: double}
     Reservation:
       type: object
-      additionalProperties: false
       required: [id, kind, provider, priority, state, token, custodian, volumes]
       properties:
         id: {type: string, format: uuid}
@@ -1462,7 +1439,6 @@ components:
     Admits: {type: array, maxItems: 1024, items: {type: string, format: uuid}, description: The reservations that a restriction neither blocks nor flags.}
     History:
       type: object
-      additionalProperties: false
       required: [at, holdings, proved, proof]
       properties:
         at: {type: string, format: date-time}
@@ -1473,7 +1449,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [id, kind, provider, priority, state, token, custodian, volumes, from, until, leaf, path]
             properties:
               id: {type: string, format: uuid}
@@ -1490,7 +1465,6 @@ components:
               path: {type: array, items: {type: string, format: byte}}
         proof:
           type: object
-          additionalProperties: false
           required: [format, pool, from, until, holdings, root, whole, body_bytes, body_sum, charter_version, signatures]
           properties:
             format: {type: integer}
@@ -1509,7 +1483,6 @@ components:
               type: array
               items:
                 type: object
-                additionalProperties: false
                 required: [node, signature]
                 properties: {node: {type: string}, signature: {type: string, format: byte}}
     Assurance:
@@ -1525,14 +1498,12 @@ components:
       items: {$ref: "#/components/schemas/Flag"}
     Flag:
       type: object
-      additionalProperties: false
       required: [reason, reservation]
       properties:
         reason: {type: string, enum: [outranked, restriction, hazard, undone]}
         reservation: {type: string, format: uuid}
     Flight:
       type: object
-      additionalProperties: false
       required: [id, state, reservation, token, priority, volumes, delay_s, alternative, legs, custodian, outranks, flags, assurance]
       properties:
         assurance: {$ref: "#/components/schemas/Assurance"}
@@ -1549,7 +1520,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [region, start, end]
             properties:
               region: {type: string}
@@ -1566,7 +1536,6 @@ components:
         end_secret: {type: string, description: Ends the flight at any provider. Reveal it only for that.}
     Position:
       type: object
-      additionalProperties: false
       description: Where a drone was, and when.
       required: [point, altitude_m, time]
       properties: &position
@@ -1581,7 +1550,7 @@ components:
         ground_m: {$ref: "#/components/schemas/Ground"}
         speed_m_s: {type: number, format: double, minimum: 0, maximum: 1000, description: Speed over the ground.}
         track_deg: {type: number, format: double, minimum: 0, maximum: 360, description: Clockwise from true north.}
-        accuracy_m: {type: number, format: double, minimum: 0, maximum: 20000, description: How far the drone may be from `point`.}
+        accuracy_m: {type: number, format: double, minimum: 0, maximum: 500, description: How far the drone may be from `point`.}
         give_back: {type: boolean, description: "In a report to the flight's home, frees the volumes that are behind the drone."}
         time_margin_s: {type: number, format: double, minimum: 2, description: "With give_back, the volumes ahead allow the drone to be only this early or late from here on."}
     Plan:
@@ -1618,10 +1587,9 @@ components:
       required: [state]
       properties:
         state: {type: string, enum: [nonconforming, contingent, activated]}
-        volumes: {$ref: "#/components/schemas/Volumes"}
+        volumes: {type: array, minItems: 1, maxItems: 15, items: {$ref: "#/components/schemas/Volume"}}
     Conformance:
       type: object
-      additionalProperties: false
       required: [conforming, state, custodian]
       properties:
         conforming: {type: boolean}
@@ -1631,7 +1599,6 @@ components:
         custodian: {type: string}
     QueryResult:
       type: object
-      additionalProperties: false
       required: [cursor, reservations]
       properties:
         cursor: {type: string, description: Send it as `Last-Event-ID` to follow on from this answer.}
@@ -1647,7 +1614,6 @@ components:
         <<: *position
     ReportResult:
       type: object
-      additionalProperties: false
       required: [status]
       properties:
         status: {type: integer, description: "What the report would have got alone. With 200 there is `conformance`, and otherwise `error`."}
@@ -1655,7 +1621,6 @@ components:
         error: {$ref: "#/components/schemas/Problem"}
     Problem:
       type: object
-      additionalProperties: false
       required: [code, message]
       properties:
         code: {type: string}
@@ -1664,7 +1629,6 @@ components:
         passes_left: {type: integer, description: "With `passes_pending`: it falls while this node replaces passes."}
     Obstacles:
       type: object
-      additionalProperties: false
       required: [conflicts, missed]
       properties:
         error: {$ref: "#/components/schemas/Problem"}
@@ -1675,7 +1639,6 @@ components:
           description: Which volume of the plan meets which of this page's conflicts, and when.
           items:
             type: object
-            additionalProperties: false
             required: [volume, reservation, start, end]
             properties:
               volume: {type: integer}
@@ -1692,7 +1655,6 @@ components:
         next: {type: string}
     Terms:
       type: object
-      additionalProperties: false
       required: [closures]
       properties:
         assurance: {$ref: "#/components/schemas/Assurance"}
@@ -1701,7 +1663,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [below_priority]
             properties:
               start: {$ref: "#/components/schemas/Time"}
@@ -1709,7 +1670,6 @@ components:
               below_priority: {type: integer, description: Inbound flights under this priority are refused.}
     Subscription:
       type: object
-      additionalProperties: false
       required: [id, area, expires]
       properties:
         id: {type: string}
@@ -1718,7 +1678,6 @@ components:
         unconfirmed: {type: boolean, description: "It came from a backup, and may have been moved or removed since. It lapses within an hour of the restore, unless it is put again."}
     Change:
       type: object
-      additionalProperties: false
       required: [change, reservation, subscriptions]
       properties:
         change: {type: string, enum: [put, removed]}
@@ -1726,14 +1685,12 @@ components:
         subscriptions: {type: array, minItems: 1, items: {type: string}}
     Resync:
       type: object
-      additionalProperties: false
       required: [cursor, reason]
       properties:
         cursor: {type: string}
         reason: {type: string, enum: [behind, subscriptions_changed]}
     Unsubscribed:
       type: object
-      additionalProperties: false
       required: [subscriptions]
       properties:
         subscriptions: {type: array, items: {type: string}}
@@ -1759,7 +1716,6 @@ components:
         url: {type: string, maxLength: 2048, description: "It is https, unless on loopback, and at a host that the provider allows."}
     Webhook:
       type: object
-      additionalProperties: false
       required: [id, url, backlog]
       properties:
         id: {type: string}
@@ -1771,20 +1727,17 @@ components:
         last_failure: {$ref: "#/components/schemas/WebhookFailure"}
     WebhookFailure:
       type: object
-      additionalProperties: false
       required: [time, reason]
       properties:
         time: {type: string, format: date-time}
         reason: {type: string}
     WebhookList:
       type: object
-      additionalProperties: false
       required: [webhooks]
       properties:
         webhooks: {type: array, items: {$ref: "#/components/schemas/Webhook"}}
     WebhookHosts:
       type: object
-      additionalProperties: false
       required: [hosts]
       properties:
         hosts: {type: array, maxItems: 1000, items: {type: string}, description: Names or addresses. One with no port stands for every port.}
@@ -1809,7 +1762,6 @@ components:
     Limits:
       type: object
       description: In an answer's `limits`, one that is left out does not bind. In a PATCH it stays as it was. In a PUT it takes its default, but `stored_mib` and `filed_mib_per_day` stay as they were. 0 gives any its default.
-      additionalProperties: false
       properties:
         held_km2_hours: {type: integer, minimum: 0, description: "Area times duration, summed over the operator's live flights."}
         volume_km2: {type: integer, minimum: 0, description: The area of any one volume of a flight.}
@@ -1821,7 +1773,6 @@ components:
         requests_per_second: {type: integer, minimum: 0, description: At each node.}
     Operator:
       type: object
-      additionalProperties: false
       required: [name, limits, chosen, suspended, usage]
       properties:
         name: {type: string}
@@ -1830,12 +1781,10 @@ components:
         suspended: {type: boolean}
         usage:
           type: object
-          additionalProperties: false
           required: [flights, held_km2_hours, stored_mib]
           properties: {flights: {type: integer}, held_km2_hours: {type: number, format: double}, stored_mib: {type: number, format: double}}
     Credential:
       type: object
-      additionalProperties: false
       required: [id, operator, max_priority, issued]
       properties:
         id: {type: string}
@@ -1850,7 +1799,6 @@ components:
         unconfirmed: {type: boolean, description: "It came from a backup and may have been revoked since, so it is refused until it is confirmed."}
     Logins:
       type: object
-      additionalProperties: false
       description: The OpenID Connect issuer whose tokens are taken as credentials. An empty object takes none.
       properties:
         unconfirmed: {type: boolean, description: "These came from a backup, so no login is taken until they are set again. It is ignored in a request."}
@@ -1866,7 +1814,6 @@ components:
           description: The first that a token names gives its rights, and a token that names none gets 403. Without any, every login may use priority 0.
           items:
             type: object
-            additionalProperties: false
             required: [name]
             properties:
               name: {type: string}
@@ -1876,7 +1823,6 @@ components:
               custody: {type: boolean}
     Status:
       type: object
-      additionalProperties: false
       required: [node, provider, ready, voter, leader, charter, index, book]
       properties:
         node: {type: string}
@@ -1894,7 +1840,6 @@ components:
           description: Only with the provider's credential. Every new node, and the last ten events of each other kind, newest first.
           items:
             type: object
-            additionalProperties: false
             required: [time, kind, node, what]
             properties:
               time: {$ref: "#/components/schemas/Time"}
@@ -1907,7 +1852,6 @@ components:
     Upgrade:
       type: object
       description: The programs in the pool, as this node knows them. A node that has closed its logs leaves it out.
-      additionalProperties: false
       required: [pool_version, book_version, nodes]
       properties:
         pool_version: {type: integer, description: Names the rules and formats in force. Only a gate changes it.}
@@ -1917,7 +1861,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [node, provider]
             properties:
               node: {type: string}
@@ -1926,7 +1869,6 @@ components:
               runs_up_to: {type: integer, description: The newest pool version that it runs.}
     LogStatus:
       type: object
-      additionalProperties: false
       required: [ready, voter, leader, term, commit, applied, peers, alarms]
       properties:
         ready: {type: boolean}
@@ -1944,7 +1886,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [party, node, heard, commit, agrees]
             properties:
               party: {type: string}
@@ -1956,7 +1897,6 @@ components:
               sync_ms: {type: number, format: double, description: How long the seat says that its last sync took.}
         checkpoint:
           type: object
-          additionalProperties: false
           required: [index, hash, signers, age_s]
           properties:
             index: {type: integer}
@@ -1967,7 +1907,6 @@ components:
           type: array
           items:
             type: object
-            additionalProperties: false
             required: [kind, message]
             properties:
               kind: {type: string}

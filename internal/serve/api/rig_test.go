@@ -15,10 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
-	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -26,18 +24,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
-
-var spec = sync.OnceValues(func() (*openapi3.T, routers.Router) {
-	doc, err := openapi3.NewLoader().LoadFromData(openAPI)
-	if err != nil {
-		panic(err)
-	}
-	router, err := legacy.NewRouter(doc) // It validates the file.
-	if err != nil {
-		panic(err)
-	}
-	return doc, router
-})
 
 // heldToSpec fails the test on any answer, or any accepted request, that openapi.yaml does not allow.
 type heldToSpec struct{ t testing.TB }

@@ -49,7 +49,7 @@ export interface components {
         Declaration: {
             /** @enum {string} */
             state: "nonconforming" | "contingent" | "activated";
-            volumes?: components["schemas"]["Volumes"];
+            volumes?: components["schemas"]["Volume"][];
         };
         /** Flight */
         Flight: {
@@ -375,8 +375,15 @@ export interface components {
          * @enum {string}
          */
         State: "accepted" | "activated" | "nonconforming" | "contingent" | "ended" | "cancelled";
-        /** Volumes */
-        Volumes: components["schemas"]["Volume"][];
+        /** Volume */
+        Volume: components["schemas"]["Area"] & {
+            /** Format: double */
+            floor_m: number;
+            /** Format: double */
+            ceiling_m: number;
+            start: components["schemas"]["Time"];
+            end: components["schemas"]["Time"];
+        };
         /**
          * Assurance
          * @description No one provider can undo what is `certified`. It is `majority` while too few providers have voted for that.
@@ -384,6 +391,8 @@ export interface components {
          * @enum {string}
          */
         Assurance: "certified" | "majority";
+        /** Volumes */
+        Volumes: components["schemas"]["Volume"][];
         /**
          * Arrivals
          * @description When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
@@ -570,15 +579,6 @@ export interface components {
          * @description The reservations that a restriction neither blocks nor flags.
          */
         Admits: string[];
-        /** Volume */
-        Volume: components["schemas"]["Area"] & {
-            /** Format: double */
-            floor_m: number;
-            /** Format: double */
-            ceiling_m: number;
-            start: components["schemas"]["Time"];
-            end: components["schemas"]["Time"];
-        };
         /** Flag */
         Flag: {
             /** @enum {string} */
@@ -624,8 +624,9 @@ export type GroundElevation = components['schemas']['GroundElevation'];
 export type Ground = components['schemas']['Ground'];
 export type Reservation = components['schemas']['Reservation'];
 export type State = components['schemas']['State'];
-export type Volumes = components['schemas']['Volumes'];
+export type Volume = components['schemas']['Volume'];
 export type Assurance = components['schemas']['Assurance'];
+export type Volumes = components['schemas']['Volumes'];
 export type Arrivals = components['schemas']['Arrivals'];
 export type Flags = components['schemas']['Flags'];
 export type Problem = components['schemas']['Problem'];
@@ -635,7 +636,6 @@ export type Point = components['schemas']['Point'];
 export type Webhook = components['schemas']['Webhook'];
 export type WebhookData = components['schemas']['WebhookData'];
 export type Admits = components['schemas']['Admits'];
-export type Volume = components['schemas']['Volume'];
 export type Flag = components['schemas']['Flag'];
 export type WebhookFailure = components['schemas']['WebhookFailure'];
 export type $defs = Record<string, never>;
