@@ -8,6 +8,10 @@
 
 **A fix that was undone.** A node padded both numbers with zeros to 19 digits, and from pool version 5 took no other form for its own. A test of that fix sent a key that 89deb96 had dated, after the gate. It counted as a new call, so a lift applied twice and a flight was cleared in a colleague's restriction. That is worse than this bug, which only refuses.
 
-A checksum was weighed and not built: a sibling on 89deb96 would take it for a part of the name, and could apply the call twice. What is left to try is padding, with a clear 400 for the unpadded form after the gate.
+A checksum was weighed and not built: a sibling on 89deb96 would take it for a part of the name, and could apply the call twice.
 
-**Test.** `api.TestKnownIssueAKeyThatBeginsWithTwoNumbersIsTakenForANodes`.
+**Fix.** A node pads again, and from version 5 sorts an unpadded key three ways. If its basis is one that the node knows of its log, an earlier release dated it, and it keeps its name. If both numbers are below any basis, no try with it can have landed, so it is the client's own text. Any other gets 400. So no key that may have landed is ever taken for a new call.
+
+**Cost.** A key is up to 36 bytes longer. A client's text that begins with two numbers, one of them over 65,535, is refused. So is a repeat that spans the gate, once its basis is forgotten.
+
+**Test.** `api.TestAKeyThatBeginsWithTwoNumbersWrites` and `TestAKeyThatVersion4DatedNeverAppliesTwice`.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -91,13 +92,29 @@ func (g *Gate) Issue(ctx context.Context, c Caller, want Credential) (*Credentia
 	if err := g.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
 	}
-	want.ID, want.Issued = g.secret.NewCredentialID(want.Operator), time.UnixMicro(g.proposer.Time()).UTC()
+	call, _ := attempts.CallOf(ctx)
+	want.ID, want.Issued = g.secret.NewCredentialID(want.Operator, call), time.UnixMicro(g.proposer.Time()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
-	if err := g.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
+	if err := g.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); errors.Is(err, errIssued) {
+		return g.issuedBefore(want.ID)
+	} else if err != nil {
 		return nil, err
 	}
 	want.Token = g.secret.Token(want.ID)
 	return &want, nil
+}
+
+// errIssued means that an earlier try of the same call has issued the credential.
+var errIssued = errors.New("the call has issued its credential already")
+
+// issuedBefore answers the repeat of the call that issued a credential.
+func (g *Gate) issuedBefore(id string) (*Credential, error) {
+	issued, _, err := g.issued(id)
+	if issued == nil {
+		return nil, cmp.Or[error](err, fail.New(http.StatusGone, "gone", "this call has issued a credential, which has been revoked since; to issue another, use a new key"))
+	}
+	issued.Token = g.secret.Token(id)
+	return issued, nil
 }
 
 // checkRights refuses what the charter does not let this provider give. Its errors name fields that start with prefix.

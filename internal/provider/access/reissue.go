@@ -56,6 +56,11 @@ func (g *Gate) stampedRevocation(ctx context.Context, key string) (record []byte
 func (g *Gate) putUnlessRevokedSince(ctx context.Context, operator string, credential book.Put) error {
 	key := revokedPrefix + operator
 	return g.logs.RetryBook(ctx, func() (book.Txn, error) {
+		if _, exists, err := g.book.Get(credential.Key); err != nil {
+			return book.Txn{}, fail.Unavailable(fail.TheBook, err)
+		} else if exists {
+			return book.Txn{}, errIssued
+		}
 		seen, stamp, err := g.stampedRevocation(ctx, key)
 		if err != nil {
 			return book.Txn{}, err
@@ -70,7 +75,8 @@ func (g *Gate) putUnlessRevokedSince(ctx context.Context, operator string, crede
 		} else if stamp > g.index.Floor() {
 			undoes = index.UndoesRefusal
 		}
-		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, fail.Explain(g.proposer.GuardRecord(ctx, stamp, undoes))
+		conditions := []book.Condition{book.Unchanged(key, seen), book.Absent(credential.Key)}
+		return book.Txn{Conditions: conditions, Puts: []book.Put{credential}}, fail.Explain(g.proposer.GuardRecord(ctx, stamp, undoes))
 	})
 }
 

@@ -25,6 +25,10 @@ const (
 	seqPause = 5 * time.Millisecond
 )
 
+// Undated is the Repeats of a try that may follow others of any age. It gets the answer of one that is remembered,
+// and is otherwise taken for the first.
+const Undated = math.MaxUint64
+
 // Origin says how old a request is.
 //
 // A client that states a basis settles the matter: it heard that basis before it sent the try,

@@ -147,9 +147,14 @@ func (s *Secret) credentialProof(id string) [sha256.Size]byte {
 // for its own. So the id alone shows that this provider issued it, and to whom, if the book has lost it.
 const idNonceChars, idTagChars = 14, 6
 
-// NewCredentialID returns the id for a new credential of an operator.
-func (s *Secret) NewCredentialID(operator string) string {
-	return s.credentialID(rand.Text()[:idNonceChars], operator)
+// NewCredentialID returns the id for a new credential of an operator. It is the same for every try of a call, unless that is "".
+func (s *Secret) NewCredentialID(operator, call string) string {
+	nonce := rand.Text()
+	if call != "" {
+		sum := s.sum(useCall, func(b []byte) []byte { return append(append(b, "credential\x00"...), call...) })
+		nonce = base32.StdEncoding.EncodeToString(sum[:])
+	}
+	return s.credentialID(nonce[:idNonceChars], operator)
 }
 
 func (s *Secret) credentialID(nonce, operator string) string {

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -14,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
@@ -47,9 +47,30 @@ func TestARepeatWithAKeyDoesNotUndoWhatAColleagueDid(t *testing.T) {
 	eachReversal(t, new(apitest.Keys).Over(http.DefaultTransport))
 }
 
+// ordinary sends each write as a library does that knows only the usual Idempotency-Key.
+type ordinary struct{}
+
+func (ordinary) RoundTrip(r *http.Request) (*http.Response, error) {
+	if name := r.Header.Get(client.CallHeader); name != "" {
+		r.Header.Set(client.KeyHeader, name)
+	}
+	for _, header := range []string{client.BasisHeader, client.CallHeader, client.RepeatsHeader} {
+		r.Header.Del(header)
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid(t *testing.T) {
+	eachReversal(t, ordinary{})
+}
+
 // direct returns a node on simulated time, and a function that hands it a request.
 func direct(t *testing.T) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
-	n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+	return directIn(t, providertest.Options{})
+}
+
+func directIn(t *testing.T, o providertest.Options) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
+	n := providertest.New(t, o).Node("alpha-1")
 	server := New(Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 	return n, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder {
 		text, err := json.Marshal(body)
@@ -92,7 +113,7 @@ func TestAWriteWithAKeyTakesOneCommandAndIsNeverHeld(t *testing.T) {
 }
 
 // Many libraries and gateways add a random key by themselves, and never change it.
-func TestAKeyThatIsNotAirpactsIsIgnored(t *testing.T) {
+func TestAKeyThatIsNotAirpactsGetsNo425(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, do := direct(t)
 		for i, key := range []string{"8e03978e-40d5-43e8-bc93-6894a57f9324", "", strings.Repeat("k", 300)} {
@@ -141,8 +162,44 @@ func importTwoFilesUnderOneKey(t *testing.T, version versions.Pool, refused int)
 	require.EqualValues(t, 2, n.Index.Usage("alpha").Entries)
 }
 
-func TestKnownIssueAKeyThatBeginsWithTwoNumbersIsTakenForANodes(t *testing.T) {
-	own, err := parseKey("airpact:17:4711:order")
-	require.NoError(t, err)
-	known.Issue(t, own == callKey{name: "17:4711:order"}, "its numbers are read as the bases %d and %d", own.first, own.basis)
+func TestAKeyThatBeginsWithTwoNumbersWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, do := direct(t)
+		closeBelow := func(priority int, key string) int {
+			header := http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}, client.KeyHeader: {key}}
+			terms := map[string]any{"closures": []client.Closure{{BelowPriority: priority}}}
+			answer := do("PUT", "/v1/terms", header, terms)
+			if answer.Code == http.StatusTooEarly {
+				header.Set(client.KeyHeader, answer.Header().Get(client.KeyHeader))
+				answer = do("PUT", "/v1/terms", header, terms)
+			}
+			return answer.Code
+		}
+		for i := range 3 { // The node then has forgotten a call.
+			require.Equal(t, 200, closeBelow(1+i, fmt.Sprint("airpact:call-", i)))
+			time.Sleep(2 * time.Minute)
+		}
+		require.Equal(t, 200, closeBelow(9, "airpact:17:4711:order"))
+		require.Equal(t, 400, closeBelow(9, "airpact:1736420000:1736420001:order"), "version 4 could have dated this")
+	})
+}
+
+func TestAKeyThatVersion4DatedNeverAppliesTwice(t *testing.T) {
+	for _, version := range []versions.Pool{4, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			_, do := directIn(t, atVersion(version))
+			change := func(key string, plan client.FlightRequest) *httptest.ResponseRecorder {
+				return do("PUT", "/v1/flights/f", http.Header{"If-Match": {"*"}, client.KeyHeader: {key}}, plan)
+			}
+			require.Equal(t, 201, do("PUT", "/v1/flights/f", http.Header{}, fromNow(0)).Code)
+			mine := fromNow(1)
+			basis := change("airpact:mine", mine).Header().Get(client.BasisHeader)
+			unpadded := "airpact:" + basis + ":" + basis + ":mine"
+			first := change(unpadded, mine)
+			require.Equal(t, 200, first.Code)
+			colleagues := change("", fromNow(2)).Header().Get("ETag")
+			require.Equal(t, first.Header().Get("ETag"), change(unpadded, mine).Header().Get("ETag"))
+			require.Equal(t, colleagues, do("GET", "/v1/flights/f", http.Header{}, nil).Header().Get("ETag"))
+		})
+	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 )
 
-func TestKnownIssueARepeatWithAnOrdinaryKeyUndoesAColleaguesChange(t *testing.T) {
+func TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain(t *testing.T) {
 	var colleagues, inForce string
 	synctest.Test(t, func(t *testing.T) {
 		_, do := direct(t)
@@ -24,7 +24,10 @@ func TestKnownIssueARepeatWithAnOrdinaryKeyUndoesAColleaguesChange(t *testing.T)
 		require.Equal(t, 200, do("PUT", path, keyed, change).Code)
 		colleagues = do("PUT", path, http.Header{"If-Match": {"*"}}, fromNow(2)).Header().Get("ETag")
 		require.NotEmpty(t, colleagues)
-		time.Sleep(2 * time.Second)
+		for _, other := range []string{"one", "two"} {
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, 404, do("DELETE", "/v1/flights/"+other, http.Header{client.KeyHeader: {other}}, nil).Code)
+		}
 		do("PUT", path, keyed, change)
 		inForce = do("GET", path, http.Header{}, nil).Header().Get("ETag")
 		require.NotEmpty(t, inForce)

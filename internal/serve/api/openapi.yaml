@@ -814,7 +814,7 @@ paths:
       operationId: issueCredential
       summary: Issue an operator's credential (the provider's credential)
       parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      description: Each attempt issues another. One whose answer was lost is listed, and nobody holds its token.
+      description: A repeat with the same key gets the same credential, or 410 once that is revoked. With no key each attempt issues another. One whose answer was lost is listed, and nobody holds its token.
       requestBody:
         required: true
         content:
@@ -1057,7 +1057,8 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        `airpact:` and a new random text of up to 255 bytes for each call. A key with no such prefix is ignored.
+        `airpact:` and a new random text of up to 255 bytes for each call. A key with no such prefix gets no 425,
+        and only keeps a prompt repeat from applying twice.
         After 425 nothing has changed: send the request again at once
         with that answer's `Idempotency-Key`, and keep that key for every later try. The call then never applies
         twice, and no try lands after a later verdict on the same id. It is ignored beside `Airpact-Basis`.

@@ -43,7 +43,7 @@ func (c *Call) handle(ctx context.Context) error {
 		origin.AfterHold = c.admitAgain
 	}
 	ctx = attempts.WithOrigin(ctx, origin)
-	if c.isKeyed() {
+	if c.isNamedByKey() {
 		c.tellApart(ctx)
 	}
 	if c.route.Lasting { // Its work outlives ctx.
@@ -116,23 +116,30 @@ func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
 func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 	conn, _ := c.Request.Context().Value(connKey{}).(net.Conn)
 	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
+	config, dated := &c.server.config, true
 	switch {
 	case c.isKeyed():
-		key, err = parseKey(c.Request.Header.Get(client.KeyHeader))
+		key, err = parseKey(c.Request.Header.Get(client.KeyHeader), config.Index.PoolVersion(), func(basis attempts.Basis) bool {
+			return attempts.BasisAt(config.IndexLog, basis.Seq()) == basis
+		})
 	case c.statesBasis():
 		key, err = keyOfParts(c.Request.Header)
 	default:
-		origin.Arrived = time.Now().Add(-silentFor(conn))
-		return origin, key, nil
+		origin.Arrived, dated = time.Now().Add(-silentFor(conn)), false
 	}
-	if !origin.Relayed { // Its basis dates it, so a client that has only finished sending is served (RFC 9112, 9.6).
-		origin.HungUp = nil
+	if dated {
+		if !origin.Relayed { // Its basis dates it, so a client that has only finished sending is served (RFC 9112, 9.6).
+			origin.HungUp = nil
+		}
+		origin.State(key.basis, config.Index, config.IndexLog)
+		origin.Repeats = max(key.first.Seq(), min(uint64(key.first), 1)) // One of an earlier release is older than any.
 	}
-	origin.State(key.basis, c.server.config.Index, c.server.config.IndexLog)
+	if !c.isKeyed() && c.isNamedByKey() {
+		key.name, origin.Repeats = c.Request.Header.Get(client.KeyHeader), attempts.Undated
+	}
 	if key.name != "" {
 		origin.Call = strings.Join([]string{c.Caller.Operator, c.Request.Method, c.Request.URL.Path, key.name}, "\x00")
 	}
-	origin.Repeats = max(key.first.Seq(), min(uint64(key.first), 1)) // One of an earlier release is older than any.
 	return origin, key, err
 }
 
