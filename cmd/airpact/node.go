@@ -46,7 +46,7 @@ It takes a renewed certificate by itself, and ignores SIGHUP.`,
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"cut a damaged log short where no peer can repair it, skip an entry that panics, or resume after most seats have lost their disks; acknowledged reservations can be lost")
 	flags.StringVar(&options.Blame, "blame", "",
-		"end a fork whose proof is lost, by naming the provider that caused it; naming an honest one can lose certified reservations")
+		"end a fork whose proof is lost, by naming the provider that caused it; unless the logs bear that out, it takes --accept-loss too")
 	flags.StringVar(&options.ClockOffsetFile, "clock-offset-file", "", "for fault runs: add the duration in this file, such as -24h, to the clock")
 	flags.StringVar(&options.DiskFaultFile, "disk-fault-file", "",
 		"for fault runs: give the disk the fault in this file: read-error, write-error, sync-error, hang, or slow and a duration")

@@ -73,7 +73,7 @@ func (el *election) checkInvariants() {
 }
 
 func (el *election) start() {
-	el.patience, el.forks.barred = 1, map[string]time.Duration{el.Blame: el.now + barredFor}
+	el.patience, el.forks.barred = 1, map[string]time.Duration{}
 }
 
 func (el *election) beat() {

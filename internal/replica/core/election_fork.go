@@ -13,7 +13,7 @@ package core
 //
 // Invariants:
 //
-//   - A party is barred only on its own two signatures, or an administrator's word.
+//   - A party is barred only on its own two signatures, or an administrator's word (election_blame.go).
 //   - No entry that is certified, or that ever could be, is released.
 
 import (
@@ -156,6 +156,7 @@ func (el *election) partingFrom(p *peer) *parting {
 func (el *election) onForkStatus(p *peer, old *wire.Status) {
 	s := p.status
 	el.compareHead(p, s.Head)
+	el.heedBlame()
 	if s.Probe.GetIndex() != old.GetProbe().GetIndex() {
 		p.owe(soon)
 	}
@@ -198,10 +199,11 @@ func (el *election) lackedBy(later *ledger.Seats) uint64 {
 	})
 }
 
-// seesFork reports whether a live seat's log ends in the same term as this one, on another branch.
-func (el *election) seesFork() bool {
-	return slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
-		mine, inMemory := el.log.point(p.held.Index)
-		return el.alive(p) && inMemory && mine.Term == p.held.Term && mine != p.held && mine.Term == el.log.last().Term
-	})
+func (el *election) seesFork() bool { return slices.ContainsFunc(el.peers.contacts, el.onOtherBranch) }
+
+// onOtherBranch reports whether a live peer's log ends in the same term as this one, on another branch.
+func (el *election) onOtherBranch(p *peer) bool {
+	mine, inMemory := el.log.point(p.held.Index)
+	sameTerm := inMemory && mine.Term == p.held.Term && mine.Term == el.log.last().Term
+	return el.alive(p) && sameTerm && mine != p.held
 }
