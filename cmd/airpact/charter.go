@@ -203,6 +203,7 @@ func charterApplyCommand() *cobra.Command {
 		Short: "Apply an amendment, from one file or from copies signed apart",
 		Args:  cobra.MinimumNArgs(1),
 	}
+	forfeit := cmd.Flags().Bool("forfeit", false, "remove providers that are down, even if no later answer can then be certified")
 	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
 		present, err := m.Charter(cmd.Context())
 		if err != nil {
@@ -227,7 +228,11 @@ func charterApplyCommand() *cobra.Command {
 				return err
 			}
 		}
-		next, err := m.Amend(cmd.Context(), merged)
+		apply := m.Amend
+		if *forfeit {
+			apply = m.Forfeit
+		}
+		next, err := apply(cmd.Context(), merged)
 		if err != nil {
 			return err
 		}

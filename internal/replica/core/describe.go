@@ -29,6 +29,9 @@ func (c *Core) Status() Status {
 	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Outdated = c.outdated
+	if !c.commits.forfeited() {
+		s.Certifiers = slices.Clone(c.commits.settling.parties)
+	}
 	s.Holder = c.Witnessed && c.holders.named()
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {

@@ -41,6 +41,8 @@ type Status struct {
 	// seat lists in Overdue the parties whose votes are missing.
 	Certified uint64
 	Overdue   []string
+	// Certifiers had the last seats that were certified, and so must certify a removal. It is empty once the pool has forfeited the tier.
+	Certifiers []string
 	// Slow lists the parties whose seats have slow disks or links, which may include this node's own.
 	Slow []string
 	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.

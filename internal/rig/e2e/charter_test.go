@@ -34,13 +34,19 @@ func memberOf(t *testing.T, dir string) client.PoolProvider {
 // amend proposes at the first of the providers' folders, signs at each, and applies.
 func amend(t *testing.T, dirs []string, edits ...string) {
 	t.Helper()
+	require.Contains(t, airpact(t, "charter", "apply", "--dir", dirs[0], signedAmendment(t, dirs, edits...)), "is in force")
+}
+
+// signedAmendment is amend without its last step, and returns the file.
+func signedAmendment(t *testing.T, dirs []string, edits ...string) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "amendment.json")
 	airpact(t, append([]string{"charter", "propose", "--dir", dirs[0], "--out", path}, edits...)...)
 	for _, dir := range dirs {
 		refused(t, "good signatures and needs", "charter", "apply", "--dir", dirs[0], path)
 		airpact(t, "charter", "sign", "--dir", dir, path)
 	}
-	require.Contains(t, airpact(t, "charter", "apply", "--dir", dirs[0], path), "is in force")
+	return path
 }
 
 func awaitStatus(t *testing.T, c *client.Client, what string, holds func(*client.Status) bool) {

@@ -88,7 +88,7 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/logins":                    {Serve: s.getLogins, Access: ProviderOnly, WithoutPool: true},
 		"PUT /v1/logins":                    {Serve: s.putLogins, Class: Urgent, Access: ProviderOnly},
 		"GET /v1/charter":                   {Serve: s.getCharter, WithoutBook: true, BookUse: IgnoresBook},
-		"POST /v1/charter/amendments":       {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly, WithoutBook: true, BookUse: IgnoresBook},
+		"POST /v1/charter/amendments":       {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly, WithoutBook: true, BookUse: IgnoresBook, Query: []string{"forfeit"}},
 		"POST /v1/charter/updates":          {Serve: changeSeats(s, (*charter.Charter).Updated, s.provider.Update), Class: Urgent, Access: ProviderOnly, WithoutBook: true, BookUse: IgnoresBook},
 		"POST /v1/rotations":                {Serve: s.rotate, Class: Urgent, Access: Public},
 		"GET /v1/backup":                    {Serve: s.backup, Lasting: true, Access: ProviderOnly, WithoutPool: true},

@@ -35,6 +35,9 @@ func changeSeats[Change any](
 			var retiring []string
 			if next, err := preview(present, change); err == nil {
 				retiring, err = s.checkSeats(ctx, present, next)
+				if err == nil {
+					err = c.checkTier(ctx, present, next)
+				}
 				if err != nil {
 					return nil, err
 				}
@@ -141,6 +144,15 @@ func undecided(format string, args ...any) error {
 	return Fail(http.StatusServiceUnavailable, "not_ready", format, args...)
 }
 
+// untilJoined chooses the refusal for a node that has no vote in the book. One that runs says that it
+// is ready a moment before it has its seat, so the caller need only try again.
+func untilJoined(runs bool) func(format string, args ...any) error {
+	if runs {
+		return undecided
+	}
+	return harmful
+}
+
 // retirement is what the node that is asked to retire a node, the judge, knows of its provider's
 // book. Each of a provider's updates names the one before, so no other update can be applied
 // between this judgement and the retirement.
@@ -185,12 +197,12 @@ func (r retirement) check() error {
 func (r retirement) checkStayers() error {
 	for _, seat := range r.book.Peers {
 		if seat.Node != r.leaver && !seat.Votes {
-			return harmful("%s does not vote in the book, which would stop without %s: bring it back, or retire it first", seat.Node, r.leaver)
+			return untilJoined(seat.Heard)("%s does not vote in the book, which would stop without %s: bring it back, or retire it first", seat.Node, r.leaver)
 		}
 	}
 	for _, party := range r.roster.Parties {
 		if !slices.ContainsFunc(r.book.Peers, func(seat replica.Peer) bool { return seat.Party == party.ID }) {
-			return harmful("%s has no seat in the book yet: start it and wait until it has caught up, or retire it first", party.Nodes[0].Name)
+			return untilJoined(!slices.Contains(r.book.Silent, party.Nodes[0].Name))("%s has no seat in the book yet: start it and wait until it has caught up, or retire it first", party.Nodes[0].Name)
 		}
 	}
 	if len(r.book.Silent) > 0 && !slices.ContainsFunc(r.book.Peers, func(seat replica.Peer) bool { return !seat.Votes }) {
