@@ -70,7 +70,7 @@ func TestBlamingAnHonestProviderReleasesNoCertifiedEntry(t *testing.T) {
 	restartBlaming(leader.party, holder, behind)
 	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
 		if s := env.Status; s != nil {
-			s.Lacks, s.TargetTerm = true, term+1 // That takes the others out of the leader's term.
+			s.Lacks, s.Term, s.TargetTerm = true, term+1, term+1 // That takes the others out of the leader's term.
 		}
 		env.Raft = nil
 		return env
