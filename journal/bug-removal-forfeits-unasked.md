@@ -12,4 +12,4 @@
 
 **Cost.** Such a removal waits for one more entry of the log. A script that means to forfeit needs the option.
 
-**Test.** `TestAPoolThatRemovesTooManyDeadProvidersCertifiesAgainAsASuccessor` now demands the refusal first, and then gives the option. `TestWhichRemovalsThePoolMustFirstBeAbleToCertify` has the counts.
+**Test.** `TestAPoolThatRemovesTooManyDeadProvidersCertifiesAgainAsASuccessor` now demands the refusal first, and then gives the option. `TestAMajorityFreesTheSkyOfAProviderThatHasGone` gives it too. `TestWhichRemovalsThePoolMustFirstBeAbleToCertify` has the counts.

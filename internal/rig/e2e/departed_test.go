@@ -51,7 +51,7 @@ func TestAMajorityFreesTheSkyOfAProviderThatHasGone(t *testing.T) {
 
 	refused(t, "is a member", "charter", "propose", "--dir", voters[0], "--free", "halden", "--out", filepath.Join(t.TempDir(), "early.json"))
 	killProvider(p, "halden")
-	amend(t, voters, "--remove", "halden")
+	airpact(t, "charter", "apply", "--dir", voters[0], "--forfeit", signedAmendment(t, voters, "--remove", "halden"))
 	requireBlocks(t, booking, rival)
 	closed.Volumes[0].End = departure
 	_, err = rival.File(patient(t), "in-closed", closed)
