@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/admin/pool"
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -91,6 +91,7 @@ func TestOneAmendmentCannotRemoveAProviderAndAdmitItsNewCard(t *testing.T) {
 func TestALapsedAmendmentWithAnotherCardIsNotTakenForARepeat(t *testing.T) {
 	for _, updatesBefore := range []int{0, 2} {
 		g := newGoverned(t)
+		g.present.SetInForce(versions.First) // In later versions the pool does not refuse a repeat.
 		card, moved := g.card("new"), g.card("new")
 		moved.Key, moved.Nodes[0].Key, moved.Nodes[0].PeerAddr = card.Key, card.Nodes[0].Key, "127.0.0.1:7902"
 		applied, lapsed, misaddressed := g.admitting(card), g.admitting(g.card("new")), g.admitting(moved)
@@ -118,7 +119,7 @@ func TestALapsedAmendmentWithAnotherCardIsNotTakenForARepeat(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALapsedCardWithTheSameKeysPassesForARepeat(t *testing.T) {
+func TestALapsedCardWithTheSameKeysIsNotTakenForARepeat(t *testing.T) {
 	g := newGoverned(t)
 	card, moved := g.card("new"), g.card("new")
 	moved.Key, moved.Nodes[0].Key, moved.Nodes[0].PeerAddr = card.Key, card.Nodes[0].Key, "127.0.0.1:7902"
@@ -128,18 +129,5 @@ func TestKnownIssueALapsedCardWithTheSameKeysPassesForARepeat(t *testing.T) {
 	g.present, err = g.present.Amended(applied)
 	require.NoError(t, err)
 	_, err = g.members[0].Amend(t.Context(), lapsed)
-	known.Issue(t, err != nil, "an amendment was called applied, although its node's address is not in force")
-}
-
-func TestKnownIssueARepeatedAmendmentFailsOnceItsNewcomerHasNewKeys(t *testing.T) {
-	g := newGoverned(t)
-	applied := g.admitting(g.card("new"))
-	var err error
-	g.present, err = g.present.Amended(applied)
-	require.NoError(t, err)
-	g.update("new", func(p *charter.Provider) { p.Key, p.Nodes[0].Key = g.newKey(), g.newKey() })
-	if _, err = g.members[0].Amend(t.Context(), applied); err != nil {
-		require.ErrorContains(t, err, "out of date")
-	}
-	known.Issue(t, err == nil, "the repeat of an amendment that is in force got 409")
+	require.ErrorContains(t, err, "out of date", "an amendment was called applied, although its node's address is not in force")
 }

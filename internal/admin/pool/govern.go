@@ -95,7 +95,8 @@ func (m *Member) amend(ctx context.Context, a *charter.Amendment, query string) 
 }
 
 // admitted reports whether c has its newcomers from the cards in proposed, which lists the same providers.
-// A newcomer that may have changed its entry since must still have one of its card's keys.
+// A newcomer that may have changed its entry since must still have one of its card's keys. That is a guess, for pool
+// version 4 alone: from version 5 the pool answers a repeat itself, so a card that it refuses was not the one admitted.
 func (m *Member) admitted(c, proposed *charter.Charter) bool {
 	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
 	if err != nil {
@@ -106,6 +107,9 @@ func (m *Member) admitted(c, proposed *charter.Charter) bool {
 		p, founder := c.Provider(card.ID), first.Provider(card.ID)
 		if card.Revision != 0 || p.Revision <= proposed.Version || founder != nil && founder.Key.Equal(card.Key) {
 			continue
+		}
+		if proposed.InForce() >= 5 {
+			return false
 		}
 		matches := p.Key.Equal(card.Key)
 		if p.Revision == proposed.Version+1 {
@@ -122,6 +126,21 @@ func (m *Member) admitted(c, proposed *charter.Charter) bool {
 		}
 	}
 	return true
+}
+
+// RunsOnMajority reports whether a node of the provider says that the pool has entries which are not certified.
+func (m *Member) RunsOnMajority(ctx context.Context) bool {
+	c, err := client.New(client.Config{URLs: m.URLs(), TLS: m.TLS(), NoRetry: true})
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	for i := range m.Nodes {
+		if status, err := c.At(i).Status(ctx); err == nil && status.Assurance != "" {
+			return status.Assurance == client.Majority
+		}
+	}
+	return false
 }
 
 // Key returns the provider's private key, which must be the one that c lists.

@@ -39,6 +39,9 @@ func (a *Amendment) message() []byte {
 	return append([]byte("airpact amendment 1\n"), digest[:]...)
 }
 
+// Digest names what is proposed, whoever has signed it.
+func (a *Amendment) Digest() [32]byte { return sha256.Sum256(a.message()) }
+
 // Sign adds a provider's signature.
 func (a *Amendment) Sign(provider string, key ed25519.PrivateKey) {
 	if a.Signatures == nil {

@@ -130,10 +130,6 @@ func (c *Terms) prepare(_ *state, party string) step {
 	}
 }
 
-func (c *Amend) prepare(s *state, _ string) step {
-	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Amended(c.Amendment) })
-}
-
 func (c *Update) prepare(s *state, _ string) step {
 	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Updated(c.Update) })
 }
@@ -197,6 +193,7 @@ func (x *Index) Succeed(next *charter.Charter) error {
 	r, err := newRules(next, nil)
 	if err == nil {
 		old := s.rules.Load().charter
+		s.amendedBy = [32]byte{}
 		s.orphanRestrictions(old, next)
 		s.setRules(r.withTerms(s.termsUnder(r)))
 		s.noteKeys(old, next)

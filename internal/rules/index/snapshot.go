@@ -46,6 +46,9 @@ func (s *state) fields(k *codec) {
 	s.fence.fields(k)
 	s.ticketFields(k)
 	s.setFields(k)
+	if k.gated >= 5 {
+		k.array(s.amendedBy[:])
+	}
 	terms := s.accountFields(k)
 	switch {
 	case k.hashing:
@@ -115,6 +118,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
 	head.solids, head.sets = slices.Clone(s.solids), maps.Clone(s.sets)
 	head.rules.Store(s.rules.Load())
+	head.amendedBy = s.amendedBy
 	head.setEdition(s.edition())
 	for id, a := range s.accounts {
 		head.accounts[id] = new(*a)

@@ -72,6 +72,8 @@ type state struct {
 	sets     map[string]sets     // by authority
 	// switching is set while a Switch writes, and is closed after that.
 	switching chan struct{}
+
+	amendedBy [32]byte // the digest of the last amendment, or zero
 }
 
 // table is ordered by ID, and copies itself lazily for snapshots and wide reads.
