@@ -1,11 +1,13 @@
-# A lost node's folder bars a successor
+# A lost node's folder barred a successor
 
-**Found by.** Independent testing of 89deb96. It is still open.
+**Found by.** Independent testing of 89deb96.
 
-**How it shows.** `successor export` refuses a survivor that lacks one node's folder, and `retire-node` needs the pool, which has stopped.
+**How it showed.** `successor export` refused a survivor that lacked one node's folder, and `retire-node` needs the pool, which has stopped.
 
-**Cause.** The export demands every node's old key, as its sign that the folder is here.
+**Cause.** The export demanded every node's old key, as its sign that the folder was here, although it signs nothing with them.
 
-**What would fix it.** The export could make the folder again, as `add-node` does. It must first tell a lost folder from one that was left on its machine, which may hold the latest book. That has not been tried.
+**Fix.** It demands the folder, and refuses only a wrong key. `--lost NODE` makes a folder again, for the listed address and with no genesis record, so the node is one that has lost its disk. The administrator must name it, since a folder that was left on its machine looks the same, and may hold the longest log. Leaving the node out of the successor would have had its book wait for that name.
 
-**Test.** `TestKnownIssueALostNodesFolderBarsASuccessor`.
+**Cost.** None.
+
+**Test.** `TestASurvivorThatHasLostANodesFolderFoundsASuccessor`.

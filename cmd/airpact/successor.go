@@ -30,8 +30,9 @@ func sayLeftOut(out io.Writer, reasons []error) {
 
 func successorExportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export", Short: "Verify this provider's copies of the index, and export the longest with new keys", Args: cobra.NoArgs}
+	lost := cmd.Flags().StringArray("lost", nil, "a `NODE` whose folder is gone for good, with whatever it alone held")
 	return memberCommand(cmd, func(m *pool.Member, _ []string) error {
-		taken, leftOut, err := successor.Export(m)
+		taken, leftOut, err := successor.Export(m, *lost...)
 		if err != nil {
 			return err
 		}

@@ -114,7 +114,8 @@ func requireStopped(m *pool.Member) error {
 
 // Export writes a provider's export, from its stopped nodes' folders, and changes nothing that they run on.
 // It returns the audit of the copy that it took, and why it could not use any others.
-func Export(m *pool.Member) (taken *audit.Report, leftOut []error, err error) {
+// lost names the nodes whose folders are gone for good. Each gets a new one, with no data.
+func Export(m *pool.Member, lost ...string) (taken *audit.Report, leftOut []error, err error) {
 	if err := requireStopped(m); err != nil {
 		return nil, nil, err
 	}
@@ -131,6 +132,11 @@ func Export(m *pool.Member) (taken *audit.Report, leftOut []error, err error) {
 		return nil, nil, err
 	}
 	charters.Present = best.Machine.Index().Charter()
+	for _, name := range lost {
+		if err := m.RemakeNode(name, charters); err != nil {
+			return nil, nil, fmt.Errorf("--lost %s: %w", name, err)
+		}
+	}
 	keys, err := newKeys(m, charters.Present)
 	if err != nil {
 		return nil, nil, err
@@ -154,8 +160,12 @@ func newKeys(m *pool.Member, present *charter.Charter) (*charter.Update, error) 
 	u := present.ProposeUpdate(present.Provider(m.ID))
 	for i, n := range u.Nodes {
 		path := filepath.Join(m.NodeDir(n.Name), node.KeyFile)
-		if _, err := node.ListedKey(path, n.Key); err != nil {
-			return nil, fmt.Errorf("put the folder of %s here, or for a lost machine its copy: %w", n.Name, err)
+		if _, err := node.ReadConfig(m.NodeDir(n.Name)); err != nil {
+			return nil, fmt.Errorf("put the folder of %s here, or for a lost machine its copy. If there is none, give --lost %[1]s: %w", n.Name, err)
+		}
+		// The old key signs nothing here. But a folder with another key is an old copy, and the true one may have a later book.
+		if _, err := node.ListedKey(path, n.Key); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("put the present folder of %s here. If that is lost, move this one away and give --lost %[1]s: %w", n.Name, err)
 		}
 		if u.Nodes[i].Key, err = node.NextKey(path); err != nil {
 			return nil, err

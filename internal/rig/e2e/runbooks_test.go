@@ -19,7 +19,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -210,13 +209,26 @@ func TestASurvivorWhoseSuccessorNeverRanFoundsAnother(t *testing.T) {
 	requireInsulin(t, sky)
 }
 
-func TestKnownIssueALostNodesFolderBarsASuccessor(t *testing.T) {
+func TestASurvivorThatHasLostANodesFolderFoundsASuccessor(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
-	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:1]})
+	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:2]})
+	sky, own := filepath.Join(p.Dir, "skyledger"), p.NodesOf("skyledger")
+	fileInsulin(t, sky, plan(1))
 	for _, n := range p.Nodes {
-		n.Kill()
+		n.Stop()
 	}
-	require.NoError(t, os.Remove(filepath.Join(p.Node("skyledger-3").Dir, node.KeyFile)))
-	err := exec.CommandContext(patient(t), binary(t), "successor", "export", "--dir", filepath.Join(p.Dir, "skyledger")).Run()
-	known.Issue(t, err == nil, "the export demands the old key of every node")
+	require.NoError(t, os.Remove(filepath.Join(own[2].Dir, node.KeyFile)))
+	require.NoError(t, node.RemoveMarks(own[1].Dir))
+	require.NoError(t, os.RemoveAll(own[1].Dir))
+	refused(t, "--lost skyledger-2", "successor", "export", "--dir", sky)
+	for range 2 {
+		airpact(t, "successor", "export", "--dir", sky, "--lost", "skyledger-2")
+	}
+	foundSuccessor(t, sky)
+	for _, n := range own {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, pool.WaitReady(patient(t), own...))
+	requireInsulin(t, sky)
 }
