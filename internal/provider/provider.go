@@ -132,6 +132,7 @@ type Provider struct {
 	reviewer  reviewer
 	newRaw    newRaw
 	resealing backlogs
+	closings  *closings
 
 	stop   func()
 	duties attempts.Duties
@@ -177,6 +178,8 @@ func New(config Config) (*Provider, error) {
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)
+	p.closings = &closings{owner: p.id}
+	unfollowClosings := p.index.Observe(p.closings)
 	ctx, cancel := context.WithCancel(attempts.AsDuty(context.Background()))
 	stopAccess, stopCounting := p.Access.Start(ctx, &p.duties, p.Backups, p.Usage), p.Usage.Start(ctx, &p.duties)
 	stopReview, unfollowRaw := p.startReview(ctx), p.followRaw(ctx)
@@ -184,6 +187,7 @@ func New(config Config) (*Provider, error) {
 		stopBackups()
 		stopAccess()
 		unfollowRaw()
+		unfollowClosings()
 		unobserve()
 		stopCounting()
 		stopReview()

@@ -37,6 +37,7 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.duties.Every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.Timelines.Start(ctx, &p.duties)
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
+	p.duties.Every(ctx, archiveInterval, func() { p.closings.dropArchived(p.records) })
 	reseal := p.resealer()
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
 	expire := p.expirer()
@@ -77,7 +78,7 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	if watermark < forgotten {
-		return true, p.catchUpWatermark(ctx, forgotten)
+		return true, p.catchUpWatermark(ctx, lineage, forgotten)
 	}
 	tombstones := p.index.Tombstones(p.id, watermark, index.MaxForget)
 	now := p.index.Present()
@@ -105,12 +106,15 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 // catchUpWatermark deals with an archive that lacks tombstones which the index has forgotten. If
 // a barrier does not mend that, the book has lost writes, as when it is restored from a backup.
 // The watermark is then moved up, or else every new flight would be answered Behind for ever.
-func (p *Provider) catchUpWatermark(ctx context.Context, forgotten uint64) error {
+func (p *Provider) catchUpWatermark(ctx context.Context, lineage Lineage, forgotten uint64) error {
 	if err := p.book.Barrier(ctx); err != nil {
 		return err
 	}
 	watermark, err := p.records.Watermark()
 	if err != nil || watermark >= forgotten {
+		return err
+	}
+	if found, err := p.closings.rescue(ctx, lineage, watermark, forgotten); found || err != nil {
 		return err
 	}
 	if err := p.noteSpent(ctx); err != nil {
