@@ -237,8 +237,16 @@ func charterApplyCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The amendment is in force, in charter version %d.\n", next.Version)
+		sayIfUncertified(cmd, m)
 		return nil
 	})
+}
+
+// sayIfUncertified gives the tier of a change that has just been made, if that is the weaker.
+func sayIfUncertified(cmd *cobra.Command, m *pool.Member) {
+	if m.RunsOnMajority(cmd.Context()) {
+		fmt.Fprintln(cmd.OutOrStdout(), "Only a bare majority holds this change, so a fork could undo it. Check 'airpact charter show' once the pool certifies again.")
+	}
 }
 
 func charterExportCommand() *cobra.Command {
@@ -269,6 +277,7 @@ func rotateKeyCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s has a new key. Sign again any amendment that is not yet applied.\n", m.ID)
+			sayIfUncertified(cmd, m)
 			return nil
 		}
 		if err := m.RotateNodeKey(cmd.Context(), names[0]); err != nil {
@@ -276,6 +285,7 @@ func rotateKeyCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s has a new key. If it runs from another folder, move %s and %s there from %s.\n",
 			names[0], node.KeyFile+node.NextSuffix, node.CharterFile, m.NodeDir(names[0]))
+		sayIfUncertified(cmd, m)
 		return nil
 	})
 }

@@ -12,6 +12,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 
@@ -65,24 +66,21 @@ func (n *node) followLog() *charter.Charter {
 	certified := log.Ready && !log.Fetching && log.Certified == log.Commit && n.index.Charter() == logged
 	changed, untold := n.standing.Follow(logged, certified)
 	if untold {
-		n.log.Error("a change of the charter may have been undone, and later ones hide whether it was: check that the charter is as intended")
+		n.noteDropped("a change of the charter may have been undone, and later ones hide whether it was")
 	}
 	if changed {
 		n.saveStanding()
 	}
 	if logged != n.applied {
 		n.applied = logged
-		n.warnIfUnsaved(n.changes().save(n.trail.recall(logged)))
+		recalled := n.trail.recall(logged)
+		n.save(changesDir, func() error { return n.changes().save(recalled) })
 	}
 	return logged
 }
 
-func (n *node) saveStanding() { n.warnIfUnsaved(WriteJSON(n.path(standingFile), n.standing)) }
-
-func (n *node) warnIfUnsaved(err error) {
-	if err != nil {
-		n.log.Warn("cannot save the charter", "error", err)
-	}
+func (n *node) saveStanding() {
+	n.save(standingFile, func() error { return WriteJSON(n.path(standingFile), n.standing) })
 }
 
 // adoptAndSave passes over a charter that would take this node back to a key which it has
@@ -94,11 +92,13 @@ func (n *node) adoptAndSave(c *charter.Charter) {
 		return
 	}
 	n.adopt(c)
-	err := WriteJSON(n.path(CharterFile), c)
-	if err == nil {
-		n.indexLog.SetSaved(IndexRoster(c))
-	}
-	n.warnIfUnsaved(err)
+	n.save(CharterFile, func() error {
+		err := WriteJSON(n.path(CharterFile), n.charters.Present)
+		if err == nil {
+			n.indexLog.SetSaved(IndexRoster(n.charters.Present))
+		}
+		return err
+	})
 }
 
 // offerAgain proposes a change that a fresh log lacks, and gives it up if the pool cannot take it.
@@ -116,7 +116,7 @@ func (n *node) offerAgain(ctx context.Context, logged *charter.Charter, change c
 			return
 		}
 	}
-	n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
+	n.noteDropped(fmt.Sprintf("an undone change of the charter no longer fits, and must be made again: %s: %v", change.Describe(), refusal))
 	n.standing.Drop(change)
 	n.saveStanding()
 }

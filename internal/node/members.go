@@ -132,6 +132,8 @@ func (n *node) followCharter(ctx context.Context) {
 			}
 		case <-tick:
 			n.readSavedCharter()
+			n.unsaved.tryAgain()
+			n.readDropped()
 			n.guideBook()
 			n.bookLog.SetFit(n.indexLog.Status().Ready) // The book's leader has duties that need the pool.
 			if base, contacts := n.charters.Present, n.contacts(); !asked && !n.indexLog.Status().Ready {

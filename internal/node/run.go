@@ -92,6 +92,7 @@ type node struct {
 	revocations    *access.Revocations
 	knownCharter   atomic.Pointer[charter.Charter] // charters.Present, for any goroutine
 	freshCharter   atomic.Pointer[charter.Charter]
+	dropped        atomic.Pointer[replica.Alarm]
 
 	mesh              *mesh.Mesh
 	census            *releases.Census
@@ -111,6 +112,7 @@ type node struct {
 	applied        *charter.Charter // the index's, as last seen
 	bookGuided     uint64           // the roster version last given to the book as its contacts
 	trail          trail
+	unsaved        unsaved
 	peers          []mesh.Peer
 	charterChanged chan struct{}
 }
@@ -167,7 +169,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for foundsBook, diskFailed := false, false; ; {
 		n := &node{
 			foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs,
-			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1),
+			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1), unsaved: unsaved{},
 		}
 		switch err := n.live(ctx); {
 		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):

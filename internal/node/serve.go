@@ -19,7 +19,8 @@ import (
 
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
-	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs, vitals.Upgrade(n.describeUpgrade))
+	indexLog := checkedIndex{n.indexLog, &n.dropped}
+	metrics.MustRegister(n.vitals(indexLog.Status, bookLog.Status), n.syncs, vitals.Upgrade(n.describeUpgrade))
 	if n.certificate != nil {
 		n.certificate.measure(metrics)
 	}
@@ -32,7 +33,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	routes := api.New(api.Config{
 		Upgrade: n.describeUpgrade, Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
-		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
+		IndexLog: indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 			IsCertified: n.indexLog.IsCertified, AwaitCertified: n.indexLog.AwaitCertified,

@@ -3,6 +3,7 @@ package charter
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 )
@@ -11,6 +12,14 @@ import (
 type Change struct {
 	Amendment *Amendment `json:"amendment,omitempty"`
 	Update    *Update    `json:"update,omitempty"`
+}
+
+// Describe names a change for an administrator.
+func (c Change) Describe() string {
+	if c.Update != nil {
+		return "an update of the key or nodes of " + c.Update.Provider
+	}
+	return fmt.Sprintf("amendment %d", c.number())
 }
 
 // recentChanges is more than come between two looks at the charter in force.

@@ -1,0 +1,25 @@
+package charter
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+)
+
+func TestKnownIssueAForkBringsBackAReplacedKey(t *testing.T) {
+	first, s := three(t), &Standing{}
+	u := first.ProposeUpdate(&first.Providers[0])
+	u.Key = keyOf("new").Public().(ed25519.PublicKey)
+	u.Sign(keyOf(u.Provider))
+	loser, err := first.Updated(u)
+	require.NoError(t, err)
+	winner := moved(t, first, 0, "winner:1")
+	s.Follow(loser, false)
+	s.Follow(winner, true)
+	next, lost := s.Over(winner)
+	require.Len(t, lost, 1)
+	known.Issue(t, next.Providers[0].Key.Equal(u.Key), "the charter lists the key that was replaced")
+}
