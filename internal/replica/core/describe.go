@@ -28,10 +28,7 @@ func (c *Core) Status() Status {
 	}
 	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
-	s.Outdated = c.outdated
-	if !c.commits.forfeited() {
-		s.Certifiers = slices.Clone(c.commits.settling.parties)
-	}
+	s.Outdated, s.ForfeitedAt = c.outdated, c.commits.standingForfeit()
 	s.Holder = c.Witnessed && c.holders.named()
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
@@ -49,6 +46,7 @@ func (c *Core) Status() Status {
 			s.Silent = append(s.Silent, p.name)
 		}
 	}
+	s.Certifiers = slices.Clone(c.commits.settling.parties)
 	s.Peers, s.Outgoing = c.describeSeats(c.view.Seats.Current), c.describeSeats(c.view.Seats.Outgoing)
 	return s
 }

@@ -41,8 +41,8 @@ type Status struct {
 	// seat lists in Overdue the parties whose votes are missing.
 	Certified uint64
 	Overdue   []string
-	// Certifiers had the last seats that were certified, and so must certify a removal. It is empty once the pool has forfeited the tier.
-	Certifiers []string
+	// ForfeitedAt is a removal that too few providers have certified, after which this node certifies nothing, or zero.
+	ForfeitedAt uint64
 	// Slow lists the parties whose seats have slow disks or links, which may include this node's own.
 	Slow []string
 	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.
@@ -58,6 +58,8 @@ type Status struct {
 	Waiting     string        // what it is waiting for, if it is not ready or its seat cannot vote
 	Peers       []Peer        // one for each seat
 	Outgoing    []Peer        // the seats from before a move, which decide too until it ends
+	// Certifiers had the last seats that were certified, and so must certify a removal.
+	Certifiers []string
 	// Silent names the nodes not heard of late. A seat hears from every node that runs.
 	Silent []string
 	// Checkpoint is the newest one that a majority signed and this node matches.

@@ -22,9 +22,12 @@ const certifiesWithin = 2500 * time.Millisecond
 // Readings of the clocks make several a second.
 func (c *Call) checkTier(ctx context.Context, present, next *charter.Charter) error {
 	forfeits, err := c.flag("forfeit")
-	before := c.server.config.IndexLog.Status()
-	if err != nil || forfeits || !needsLeavers(before.Certifiers, present, next) {
+	if err != nil || forfeits {
 		return err
+	}
+	before := c.server.config.IndexLog.Status()
+	if before.ForfeitedAt != 0 || !needsLeavers(before.Certifiers, present, next) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, certifiesWithin)
 	defer cancel()

@@ -28,7 +28,6 @@ func TestWhichRemovalsThePoolMustFirstBeAbleToCertify(t *testing.T) {
 		"two of five":                        {"abcde", "abcde", "abc", true},
 		"a second of five, on three votes":   {"abcde", "abcd", "abc", true},
 		"a newcomer that has no seat":        {"abc", "abcd", "abc", false},
-		"in a pool that has forfeited":       {"", "abc", "ab", false},
 		"an amendment that removes nobody":   {"abc", "abc", "abc", false},
 		"one that follows a removal at once": {"abc", "ab", "ab", false},
 	} {
