@@ -143,7 +143,7 @@ func (n *node) openProvider() (err error) {
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
-		Revocations: n.revocations, FirstVersion: n.charters.First.InForce(),
+		Revocations: n.revocations, FirstVersion: n.charters.Present.InForce(),
 		IsFounder: founder != nil && founder.Key.Equal(n.key.Public()), ReplacesABook: n.replacesABook(),
 	})
 	if err != nil {

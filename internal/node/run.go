@@ -17,6 +17,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/airpact/airpact/internal/base/rawtcp"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -111,6 +112,7 @@ type node struct {
 	standing       charter.Standing
 	applied        *charter.Charter // the index's, as last seen
 	bookGuided     uint64           // the roster version last given to the book as its contacts
+	settledVersion versions.Pool    // the highest that the book may follow the pool to
 	trail          trail
 	unsaved        unsaved
 	peers          []mesh.Peer

@@ -38,8 +38,12 @@ func (n *node) describeUpgrade() *client.Upgrade {
 // Until then a straggler goes on voting in the book, so that one upgraded node can serve for its provider.
 func (n *node) passBookGate(ctx context.Context) {
 	pact := n.charters.Present
-	own, certified := pact.Provider(n.config.Provider), n.standing.Certified >= pact.Version
-	if n.book.PoolVersion() >= pact.InForce() || own == nil || !certified {
+	// A later change on a bare majority takes nothing from a certified gate. And a pool that has forfeited will never certify one.
+	if n.standing.Certified >= pact.Version || n.indexLog.Status().ForfeitedAt != 0 {
+		n.settledVersion = pact.InForce()
+	}
+	own := pact.Provider(n.config.Provider)
+	if n.book.PoolVersion() >= pact.InForce() || own == nil || n.settledVersion < pact.InForce() {
 		return
 	}
 	if len(n.census.Lacking(own, pact.InForce())) > 0 {

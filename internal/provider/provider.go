@@ -73,7 +73,7 @@ type Config struct {
 	ReplacesABook bool
 	// IsFounder says that the pool's first charter lists the node's key. All the provider's flights were then filed with its secret.
 	IsFounder bool
-	// FirstVersion is the pool version at which the pool was founded. A book reaches that before it serves anyone.
+	// FirstVersion is the pool version in force as the node starts. A new book reaches that before it serves anyone.
 	FirstVersion versions.Pool
 	// Log feeds Index.
 	Index   *index.Index

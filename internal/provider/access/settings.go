@@ -167,7 +167,7 @@ func (g *Gate) agree(ctx context.Context) error {
 	g.stated.Store(true)
 	if g.callers.Load().stored == nil && g.seconded(own) {
 		puts, err := g.firstState(ctx)
-		if err == nil && g.book.PoolVersion() < g.firstVersion { // Or else a new pool would take its first callers by earlier rules.
+		if err == nil && g.book.PoolVersion() < g.firstVersion { // Or else a new book would take its first callers by earlier rules.
 			err = g.book.PassGate(ctx, g.firstVersion)
 		}
 		if err == nil {
