@@ -10,4 +10,6 @@
 
 The simulation's nodes now note that they have caught up, as real ones do. Only those with failing disks had.
 
-**Test.** `TestADiskThatIsKnownToLackEntriesIsNotTrusted`.
+**What has no fix.** Take a run in which a write is answered and a disk is then put back, and one in which the write was never made. If every node that holds the write is down, the rest have the same bytes in both, and in the second the option must work. A command that compares every reachable log would add nothing: a trusted seat already asks each node that runs, and backs no log that is shorter than the longest. The same holds for a copy of the wrong departed node's log, since nothing runs that knows of the right one.
+
+**Test.** `TestADiskThatIsKnownToLackEntriesIsNotTrusted`. `TestKnownIssueATrustedDiskThatWasPutBackLosesAnswers` shows the rest.

@@ -12,4 +12,6 @@ That gives a liar something: if the whole pool goes down, it can keep it down un
 
 **What has no fix.** A majority that cannot reach the survivors sees just what it would if they had crashed, and it must then run: the pool survives any minority's crash. It cannot find a notice on its own disks either, since they were away when that was written. The same goes for a notice that arrives once the pool has been running, from one provider: that is what a liar would send. And a notice that is slower than the election leaves the old pool that long to clear. Waiting for every peer's answer at each return would only move that line, since a peer may be dead. The remedy would be a third party that both sides must ask, which the pool does not have.
 
+**A wait after a long stop.** We weighed allowing a successor only after a stop of some length, and having a bare majority that returns from one wait for a fourth provider. It was not built. Four that return beside a lone survivor pass it, and so does a majority that was only cut off and never stopped. It also keeps every survivor down for that length. The commonest return is covered already: seats that have rebooted [wait for every seat](../docs/recovery.md#outages) that is not vacant, and so for the survivors'.
+
 **Test.** `TestAMajorityThatReturnsStopsOnALoneSurvivorsNotice` and `TestOneRivalsNoticeCountsOnlyAsThePoolReturns`. `TestKnownIssueAMajorityThatCannotReachItsSuccessorClearsTheSameSky` shows the rest.

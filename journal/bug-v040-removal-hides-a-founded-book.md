@@ -3,6 +3,6 @@
 - **Found by:** independent testing of the administrator's tools, as what was left of [an earlier bug](bug-readmitted-provider-cannot-open-its-book.md).
 - **How it showed:** Once it was admitted again, its nodes refused their own book at their next start, the upgrade's included.
 - **Cause:** v0.4.0's amendments dropped the book's generation and founders from the charter, and must replay as they did.
-- **Fix:** A node whose disk has a generation, while the charter has none, takes the founders from the signed change that it kept for its peers. The book serves again, and the node's log advises founding it anew from a backup.
+- **Fix:** A node whose disk has a generation, while the charter has none, takes the founders from the signed change that it kept for its peers. The book serves again, and the alarm `charter` advises founding it anew from a backup.
 - **What is left:** A node with an empty disk has no generation, and one that never saw the founding has no such change. Working the generation out from the kept changes alone would let an emptied node join, but it would then miss the next `found-book`, which uses that number again.
-- **Test:** `e2e.TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain`; what is left is `TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped` and `TestKnownIssueAFoundingThatV040DroppedHasItsGenerationUsedAgain`. To skip the lost number, the signed update would have to state a generation, and emptied nodes do not know it.
+- **Test:** `e2e.TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain`; what is left is `TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped`. To skip the lost number, the signed update would have to state a generation, and emptied nodes do not know it.

@@ -65,8 +65,11 @@ func (n *node) followLog() *charter.Charter {
 	log := n.indexLog.Status()
 	certified := log.Ready && !log.Fetching && log.Certified == log.Commit && n.index.Charter() == logged
 	changed, untold := n.standing.Follow(logged, certified)
-	if untold {
-		n.noteDropped("a change of the charter may have been undone, and later ones hide whether it was")
+	const hidden = "a change of the charter may have been undone, and later ones hide whether it was"
+	if untold && n.indexLog.Undos() > 0 {
+		n.noteDropped(hidden)
+	} else if untold { // With no sign of a fork, this node has most likely just been away.
+		n.log.Error(hidden + ": check that the charter is as intended")
 	}
 	if changed {
 		n.saveStanding()

@@ -21,7 +21,7 @@ func (n *node) droppedBook(generation uint64) *charter.Book {
 			continue
 		}
 		if u := change.Update; u != nil && u.FoundBook && u.Provider == n.config.Provider {
-			n.log.Warn("the charter has lost this book's founding, so no node with an empty disk can join it: " +
+			n.noteDropped("the charter has lost this book's founding, so no node with an empty disk can join it: " +
 				"back it up, empty every node's data folder, and run 'airpact charter found-book' and 'airpact restore'")
 			return &charter.Book{Generation: generation, Founders: (&charter.Provider{Nodes: u.Nodes}).Staying()}
 		}

@@ -8,7 +8,7 @@ import "maps"
 // unsaved has the last write of each file, if that failed.
 type unsaved map[string]func() error
 
-// save writes one of the folder's files now, or as soon as the disk allows. Only followCharter's goroutine may call it.
+// save writes one of the folder's files now, or as soon as the disk allows. After open, only followCharter may call it.
 func (n *node) save(name string, write func() error) {
 	delete(n.unsaved, name)
 	if err := write(); err != nil {

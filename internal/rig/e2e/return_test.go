@@ -3,6 +3,8 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -80,6 +83,9 @@ func TestAProviderThatReturnsOpensTheBookThatItFounded(t *testing.T) {
 
 func TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain(t *testing.T) {
 	p, c := returnWithAFoundedBook(t, false)
+	awaitStatus(t, c, "it says what to do", func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Index.Alarms, func(a client.Alarm) bool { return strings.Contains(a.Message, "found-book") })
+	})
 	n := p.Node("halden-1")
 	n.Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, node.DataDir)))
@@ -87,6 +93,15 @@ func TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain(t *testing.T) {
 	c = foundEmptyBook(t, filepath.Join(p.Dir, "halden"), c)
 	awaitStatus(t, c, "it votes", votes)
 	file(t, c, 2)
+}
+
+func TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped(t *testing.T) {
+	p, _ := returnWithAFoundedBook(t, false)
+	dir := filepath.Join(p.Dir, "halden")
+	airpact(t, "charter", "add-node", "--dir", dir, newPlace(t, "halden-2"))
+	added, err := node.ReadCharter(filepath.Join(dir, "halden-2", node.CharterFile))
+	require.NoError(t, err)
+	known.Issue(t, added.BookGeneration("halden") == 1, "its folder named the provider's first book, and not the one that its sibling holds")
 }
 
 // foundEmptyBook is foundBook for a provider that has no backup. It returns a client with the new credential.

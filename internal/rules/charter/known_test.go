@@ -23,3 +23,18 @@ func TestKnownIssueAForkBringsBackAReplacedKey(t *testing.T) {
 	require.Len(t, lost, 1)
 	known.Issue(t, next.Providers[0].Key.Equal(u.Key), "the charter lists the key that was replaced")
 }
+
+func TestKnownIssueAPoolOfTwoCannotRemoveAProvider(t *testing.T) {
+	two := three(t).Clone()
+	two.Remove(two.Providers[2].ID)
+	a := two.Propose()
+	a.Charter.Remove(two.Providers[1].ID)
+	for _, p := range two.Providers {
+		a.Sign(p.ID, keyOf(p.ID))
+	}
+	_, err := two.Amended(a)
+	if err != nil {
+		require.ErrorContains(t, err, "must stay")
+	}
+	known.Issue(t, err == nil, "the removal is refused, although both have signed it")
+}
