@@ -57,7 +57,7 @@ func TestRemovedProvidersReservationsBlockUntilTheyExpire(t *testing.T) {
 	p.must(Done, "d", &Close{ID: p.file("d", flight("g", pad(hour, 2*hour))).ID, State: Cancelled})
 	remove := p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) })
 	p.must(Done, "b", remove)
-	p.must(WrongState, "b", remove)
+	p.must(Repeated, "b", remove)
 	p.reload()
 	p.must(Forbidden, "d", &Close{ID: f.ID, State: Cancelled})
 	p.must(Refused, "a", flight("h", pad(0, hour)))
