@@ -17,7 +17,7 @@
 | Wait at every change of the roster | Any provider can change its own nodes, and so could stall the pool again and again |
 | Go on hearing the removed nodes | Their keys are void, and much else rests on that |
 
-Our first version waited whenever enough of the present seats were heard. A second removal on a bare majority then waited 10 s for nobody, and three tests failed. A second reader saw that a refused removal could be sent again to renew the wait, so the same removal is waited for once in ten minutes.
+Our first version waited whenever enough of the present seats were heard. A second removal on a bare majority then waited 10 s for nobody, and three tests failed. A second reader saw that a refused removal could be sent again to renew the wait, so the same removal is waited for once in ten minutes. Independent testing then found that this also skipped the wait for a provider that was removed, admitted and removed again. A removal that applies now ends that rest, as `TestASecondRemovalOfOneProviderWaitsForItToo` shows.
 
 **What remains.** A provider that is down, rebooted or lying at its removal still costs a pool of three the tier, as the manual says. So does a crash while a seat's move is not certified, since seats sign only when they are at rest. No model covers the signatures.
 

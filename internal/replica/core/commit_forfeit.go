@@ -28,6 +28,7 @@ func (cm *commitRule) forfeited() bool { return cm.forfeitedAt > cm.certified }
 func (cm *commitRule) noteRemovals(old *ledger.Roster) {
 	gone := slices.DeleteFunc(slices.Clone(cm.settling.parties), func(party string) bool { return !old.Has(party) || cm.view.Roster.Has(party) })
 	if cm.needsLeavers(gone) {
+		cm.removals.leavers = nil // It was not refused, so a later removal of the same parties is no repeat.
 		cm.unsharedRemoval = cm.view.Applied.Index
 		cm.gatherProof()
 		cm.forfeit(cm.view.Applied.Index)

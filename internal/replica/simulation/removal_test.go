@@ -35,6 +35,23 @@ func TestARemovalWaitsForSlowSeatsToCertifyIt(t *testing.T) {
 	}
 }
 
+func TestASecondRemovalOfOneProviderWaitsForItToo(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	gone := w.followers()[0]
+	card := *w.charter.Provider(gone.party)
+	for range 2 {
+		gone.syncTakes = 800 * time.Millisecond
+		w.amend(w.leader(), func(c *charter.Charter) { c.Remove(gone.party) })
+		require.True(t, w.runUntil(10*time.Second, func() bool { return !gone.listedIn(w.newest) }))
+		w.requireCertified(10*time.Second, w.members())
+
+		gone.syncTakes = time.Millisecond
+		w.amend(w.leader(), func(c *charter.Charter) { c.Providers = append(c.Providers, card) })
+		w.run(15 * time.Second)
+		w.requireWhole()
+	}
+}
+
 func TestASeatThatNeverAcknowledgesItsRemovalOnlyDelaysIt(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
 	gone := w.followers()[0]
