@@ -6,8 +6,8 @@
 
 **Cause.** A genesis record stays good for ever, and a first book was always open.
 
-**Fix.** Before a founder's node gives a book its first settings, it looks in a fresh index. If its provider has ever filed a flight, the book is closed until a restore. A provider that was admitted later is not covered, since flights under its id may be those of an earlier member with another secret.
+**Fix.** Before a node gives a book its first settings, it looks in a fresh index. If its provider has ever filed a flight, the book is closed until a restore. At first only founders looked, since flights under a newcomer's id may be those of an earlier member with another secret. A tester then lost a newcomer's book in the same way. That earlier member had a book too, so there is now one rule for all.
 
-**Cost.** A new pool's books take their settings only once the pool runs.
+**Cost.** A new pool's books take their settings only once the pool runs. A provider that returns under its old id with new folders must run `restore --no-backup`.
 
 **Test.** `TestAFirstBookIsClosedIfThePoolShowsThatThereWasAnother`.

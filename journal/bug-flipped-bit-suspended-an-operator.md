@@ -6,8 +6,8 @@
 
 **Cause.** The file had no checksum, and its names were written into a sound book.
 
-**Fix.** `suspended.sum` has its hash. A list that fails that is ignored beside a sound book, and written again. At first it was always ignored. But going back to 89deb96 leaves a stale hash, and a restore then lost a suspension. So it still counts for a book that has lost writes, where a flipped bit can yet suspend the wrong operator. The hash cannot be in the list, since 89deb96 would take its key for an operator.
+**Fix.** `suspended.sum` has its hash. A list that fails that is ignored beside a sound book, and written again. At first it was always ignored. But going back to 89deb96 leaves a stale hash, and a restore then lost a suspension. So it counted for a book that had lost writes, and a tester then had a flipped bit suspend the wrong operator after a restore. It now does so only before the gate, while 89deb96 may have written it. The hash cannot be in the list, since 89deb96 would take its key for an operator.
 
 **Cost.** A list that 89deb96 wrote is believed until the node has first served. A crash between the two files loses one node's list until the book gives it again.
 
-**Test.** `TestADamagedListOfSuspensionsSuspendsNobodyElse`.
+**Test.** `TestADamagedListOfSuspensionsSuspendsNobodyElse`, `TestAListThatFailsItsSumOutlastsARestoreOnlyBeforeTheGate`.

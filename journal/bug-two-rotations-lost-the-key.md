@@ -6,7 +6,9 @@
 
 **Cause.** Nothing kept two commands on one folder apart. The same held for `provider.json`, which each reads and later writes whole.
 
-**Fix.** Every command that may change a key or a node locks `provider.lock` before it reads the folder, and waits its turn. `backup` and the commands that only read take no lock. Nor does `restore`, since a second one must be able to overtake one that hangs.
+**Fix.** Every command that may change a key or a node locks the folder before it reads it, and waits its turn. `backup` and the commands that only read take no lock.
+
+Testers found two faults in the first form of this. The lock was a file, so `charter sign` failed in a read-only folder that 89deb96 had made. It is now on the folder itself (`TestLockingAFolderWritesNothingInIt`). And `restore` took none, since a second one must be able to overtake one that hangs, so it saved an old `provider.json` over a colleague's change. It now locks and reads the folder again once the book is open (`TestARestoreKeepsWhatAColleagueChangedInTheFolderMeanwhile`).
 
 **Cost.** A long `rotate-credential` makes the other commands wait. `charter sign` needs to be able to open the lock file.
 

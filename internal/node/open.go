@@ -138,13 +138,12 @@ func (n *node) openIndex() (err error) {
 }
 
 func (n *node) openProvider() (err error) {
-	founder, _ := n.charters.First.Node(n.config.Name)
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
 		Revocations: n.revocations, FirstVersion: n.charters.Present.InForce(),
-		IsFounder: founder != nil && founder.Key.Equal(n.key.Public()), ReplacesABook: n.replacesABook(),
+		ReplacesABook: n.replacesABook(),
 	})
 	if err != nil {
 		return err

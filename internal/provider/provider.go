@@ -71,8 +71,6 @@ type Config struct {
 	Revocations *access.Revocations
 	// ReplacesABook says that the provider has lost an earlier book, so that an empty one must wait for a restore.
 	ReplacesABook bool
-	// IsFounder says that the pool's first charter lists the node's key. All the provider's flights were then filed with its secret.
-	IsFounder bool
 	// FirstVersion is the pool version in force as the node starts. A new book reaches that before it serves anyone.
 	FirstVersion versions.Pool
 	// Log feeds Index.
@@ -162,7 +160,7 @@ func New(config Config) (*Provider, error) {
 	p.Access, err = access.New(access.Config{
 		Node: p.node, Secret: p.secret, Credentials: config.Credentials, Rotated: config.Rotated,
 		Folder: config.Folder, Cuts: config.Cuts, Revocations: config.Revocations, ReplacesABook: config.ReplacesABook, Retention: config.Retention,
-		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Seals: sealer{p}, FirstVersion: config.FirstVersion, IsFounder: config.IsFounder, Logger: p.logger,
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Seals: sealer{p}, FirstVersion: config.FirstVersion, Logger: p.logger,
 	})
 	if err != nil {
 		return nil, err

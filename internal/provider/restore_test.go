@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -32,6 +33,7 @@ func (w world) loseBook(n *node, spared string) {
 	}
 	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: lost}))
 	require.NoError(w, n.CheckSettings(w.ctx()))
+	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{backup.First(false)}})) // It stays open.
 }
 
 // foundBook is loseBook as 'airpact charter found-book' leaves it: closed, at a node that has restarted.
@@ -233,11 +235,14 @@ func TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky(t *testing.T) {
 func TestAFirstBookIsClosedIfThePoolShowsThatThereWasAnother(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		a.Reconfigure(w, func(c *provider.Config) { c.IsFounder = true })
-		w.loseBook(a, "")
-		require.False(w, a.Backups.Closed())
+		foundsAClosedBook := func() bool {
+			w.wait(5 * time.Second)
+			require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
+			require.NoError(w, a.CheckSettings(w.ctx()))
+			return a.Backups.Closed()
+		}
+		require.False(w, foundsAClosedBook())
 		w.file(a, operator, "f", w.request(inAlpha))
-		w.loseBook(a, "")
-		require.True(w, a.Backups.Closed())
+		require.True(w, foundsAClosedBook())
 	})
 }

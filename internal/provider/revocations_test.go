@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // keepRevocations restarts a node with the revocations that a folder has.
@@ -45,6 +46,49 @@ func TestACredentialThatWasRevokedSinceItsBackupCannotBeConfirmed(t *testing.T) 
 		w.wait(time.Second)
 		w.keepRevocations(a, w.TempDir())
 		w.fails(404, a.Confirm(w.ctx(), admin, leaked.ID)) // The book has it again.
+	})
+}
+
+func TestAFolderThatRevokesACredentialAgainReplacesWhatItHasReadSince(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		inPool(t, options{}, func(w world) {
+			a, folder := w.Node("alpha-1"), w.TempDir()
+			w.keepRevocations(a, folder)
+			leaked, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			acme, err := a.Authenticate(w.ctx(), leaked.Token)
+			require.NoError(w, err)
+			saved := w.backUp(a)
+			require.NoError(w, a.Revoke(w.ctx(), admin, leaked.ID))
+			w.foundBook(a)
+			w.keepRevocations(a, w.TempDir())
+			w.restore(a, saved)
+			if confirmed {
+				require.NoError(w, a.Confirm(w.ctx(), admin, leaked.ID))
+			}
+			read := w.file(a, acme, "f", w.request(inBravo))
+
+			w.keepRevocations(a, folder)
+			w.wait(5 * time.Second)
+			_, err = w.Node("bravo-1").EndWithSecret(w.ctx(), read.Entry.ID, read.Pass, read.EndSecret)
+			if confirmed {
+				w.fails(401, err)
+			} else {
+				require.NoError(w, err, "it could read nothing, so drones keep their passes")
+			}
+		})
+	}
+}
+
+func TestASuspensionIsInTheFolderBeforeItsAnswer(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, folder := w.Node("alpha-1"), w.TempDir()
+		w.inFolder(a, folder)
+		w.wait(time.Second)
+		require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "acme", client.OperatorSettings{Suspended: true})))
+		listed, err := os.ReadFile(filepath.Join(folder, "suspended.json"))
+		require.NoError(w, err)
+		require.Contains(w, string(listed), "acme")
 	})
 }
 
@@ -123,18 +167,21 @@ func TestTheBookOfANewPoolServesNobodyByEarlierRules(t *testing.T) {
 	})
 }
 
-func TestAListThatAnEarlierReleaseHasRewrittenOutlastsARestore(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a, folder := w.Node("alpha-1"), w.TempDir()
-		saved := w.backUp(a)
-		w.foundBook(a)
-		require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.json"), []byte(`{"acme":9}`), 0o600))
-		require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.sum"), []byte("sha256:stale"), 0o600))
-		w.inFolder(a, folder)
-		w.restore(a, saved)
-		w.wait(time.Second)
-		acme, err := a.LocalOperator("acme")
-		require.NoError(w, err)
-		require.True(w, acme.Suspended)
-	})
+// In version 4 it may be one that 89deb96 has rewritten. After the gate it can only be damaged.
+func TestAListThatFailsItsSumOutlastsARestoreOnlyBeforeTheGate(t *testing.T) {
+	for _, version := range []versions.Pool{4, 5} {
+		inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(version) }}, func(w world) {
+			a, folder := w.Node("alpha-1"), w.TempDir()
+			saved := w.backUp(a)
+			w.foundBook(a)
+			require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.json"), []byte(`{"acme":9}`), 0o600))
+			require.NoError(w, os.WriteFile(filepath.Join(folder, "suspended.sum"), []byte("sha256:stale"), 0o600))
+			w.inFolder(a, folder)
+			w.restore(a, saved)
+			w.wait(time.Second)
+			acme, err := a.LocalOperator("acme")
+			require.NoError(w, err)
+			require.Equal(w, version == 4, acme.Suspended)
+		})
+	}
 }

@@ -8,20 +8,18 @@ package pool
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"os"
 	"time"
 
 	"github.com/gofrs/flock"
 )
 
-const memberLockFile = "provider.lock"
-
 // ChangeMember is OpenMember for a command that may change the folder. If another has it, that calls waits, and waits.
 func ChangeMember(ctx context.Context, dir string, waits func()) (_ *Member, unlock func(), err error) {
-	if _, err := OpenMember(dir); err != nil { // No other folder gets a lock file.
+	if _, err := OpenMember(dir); err != nil { // That has the message for a wrong folder.
 		return nil, nil, err
 	}
-	lock := flock.New(filepath.Join(dir, memberLockFile))
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY)) // The folder itself, since it may be read-only.
 	locked, err := lock.TryLock()
 	if err == nil && !locked {
 		waits()

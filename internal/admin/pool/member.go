@@ -83,7 +83,7 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 	if err := node.WriteJSON(filepath.Join(m.Dir, CardFile), card); err != nil {
 		return nil, err
 	}
-	return m, errors.Join(durable.WriteFile(filepath.Join(m.Dir, memberLockFile), nil), m.Save())
+	return m, m.Save()
 }
 
 // RenewCard makes the card the provider's entry in c, so that admitting it again brings back no key or node that it has replaced.

@@ -32,6 +32,14 @@ func (m *Member) Restore(ctx context.Context, backup io.ReaderAt) (*client.Resto
 	if err != nil {
 		return nil, err
 	}
+	// The folder is locked only from here on, so that a second restore can overtake one that hangs.
+	latest, unlock, err := ChangeMember(ctx, m.Dir, func() {})
+	if err != nil {
+		return nil, fmt.Errorf("the book is restored, but has no built-in credentials yet, so run the same command again: %w", err)
+	}
+	defer unlock()
+	latest.CA = m.CA // The command may have been given another.
+	*m = *latest
 	for _, role := range done.Retired {
 		if err := m.replaceRetired(ctx, c, role); err != nil {
 			return nil, fmt.Errorf("the book is restored, but may have no %s credential yet, so run the same command again: %w", role, err)

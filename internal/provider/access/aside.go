@@ -76,7 +76,7 @@ func (a *aside) open(folder string, cuts *Cuts, logger *slog.Logger) error {
 		a.suspended, a.doubted = nil, true
 	}
 	if a.doubted {
-		logger.Warn(suspendedFile + " fails its check, so it counts only if the book has lost writes")
+		logger.Warn(suspendedFile + " fails its check, so it will be written again from the book")
 	}
 	return nil
 }
@@ -99,11 +99,19 @@ func (g *Gate) keepAside(ctx context.Context) (stop func()) {
 			return
 		}
 		a.changed.Store(false)
-		if err := g.saveSuspended(); err != nil {
-			g.logger.Warn("cannot keep the list of suspended operators outside the book", "error", err)
-		}
+		g.keepSuspended()
 	})
 	return g.book.Watch(operatorPrefix, func(book.Event) { a.changed.Store(true) })
+}
+
+// keepSuspended gives the folder the book's suspensions. They hold without that, so a failure is only logged.
+func (g *Gate) keepSuspended() {
+	if g.aside.folder == "" {
+		return
+	}
+	if err := g.saveSuspended(); err != nil {
+		g.logger.Warn("cannot keep the list of suspended operators outside the book", "error", err)
+	}
 }
 
 func (g *Gate) saveSuspended() error {
@@ -168,7 +176,9 @@ func (g *Gate) recallAside(ctx context.Context) error {
 	cuts := g.aside.cuts.names()
 	cut := len(cuts) > 0
 	suspended := g.aside.suspended
-	if g.aside.doubted && !cut && g.backups.IsUsed() { // A sound book knows better.
+	// A list that fails its sum may be one that 89deb96 has rewritten, until the gate. Even so, a sound book knows better.
+	bookIsSound := !cut && g.backups.IsUsed()
+	if g.aside.doubted && (bookIsSound || g.index.Charter().InForce() >= 5) {
 		suspended = nil
 	}
 	for name, revision := range suspended {

@@ -70,7 +70,6 @@ type Config struct {
 	Cuts          *Cuts
 	Revocations   *Revocations
 	ReplacesABook bool
-	IsFounder     bool
 	FirstVersion  versions.Pool
 	Retention     time.Duration
 
@@ -89,7 +88,6 @@ type Gate struct {
 	rotated       func(role, hash string)
 	retention     time.Duration
 	replacesABook bool
-	isFounder     bool
 	firstVersion  versions.Pool
 
 	proposer *attempts.Proposer
@@ -119,7 +117,7 @@ type Gate struct {
 func New(c Config) (*Gate, error) {
 	g := &Gate{
 		id: c.Proposer.Provider, node: c.Node, secret: c.Secret, own: ownSettings(c), rotated: c.Rotated,
-		retention: c.Retention, replacesABook: c.ReplacesABook, revocations: c.Revocations, firstVersion: c.FirstVersion, isFounder: c.IsFounder,
+		retention: c.Retention, replacesABook: c.ReplacesABook, revocations: c.Revocations, firstVersion: c.FirstVersion,
 		proposer: c.Proposer, index: c.Proposer.Index, log: c.Proposer.Log, clock: c.Proposer.Now,
 		book: c.Book, records: records.Store{Book: c.Book}, logs: c.Logs, seals: c.Seals, logger: c.Logger,
 	}

@@ -112,6 +112,9 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 	if err != nil {
 		return nil, err
 	}
+	if change.Suspended != nil {
+		g.keepSuspended()
+	}
 	described, err := g.describeOperators([]string{name})
 	if err != nil {
 		return nil, fail.AfterProposal(err)

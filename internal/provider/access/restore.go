@@ -64,7 +64,7 @@ func (g *Gate) firstState(ctx context.Context) (state []book.Put, err error) {
 		return nil, err
 	}
 	replaces := g.replacesABook
-	if !replaces && g.isFounder {
+	if !replaces {
 		// Copies of the folders from before their first start still found a book, years later. The pool shows that there has been one.
 		err = errors.Join(err, g.logs.Fresh(ctx))
 		replaces = g.hasFlown()

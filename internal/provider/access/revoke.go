@@ -159,16 +159,13 @@ func (g *Gate) levelRevocations(ctx context.Context) error {
 	if err := cmp.Or(err, g.revocations.advance(written, inBook...)); err != nil {
 		return err
 	}
-	owed := strings.Fields(g.revocations.known().unwritten)
-	if len(owed)+len(revived) == 0 {
+	owed := append(strings.Fields(g.revocations.known().unwritten), revived...)
+	if len(owed) == 0 {
 		return nil
 	} else if !g.BookIsOpen() {
 		return ErrBookClosed
 	} else if err := g.logs.Writable(); err != nil {
 		return err
-	}
-	for _, id := range revived {
-		err = cmp.Or(err, g.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: credentialPrefix + id}}}))
 	}
 	for _, id := range owed {
 		err = cmp.Or(err, g.writeOnce(ctx, id))
@@ -176,7 +173,7 @@ func (g *Gate) levelRevocations(ctx context.Context) error {
 	return err
 }
 
-// writeOnce gives the book an unwritten revocation, unless a sibling is first. A second order would replace the passes again.
+// writeOnce gives the book a revocation that only the folder has, unless a sibling is first. A second order would replace the passes again.
 func (g *Gate) writeOnce(ctx context.Context, id string) error {
 	key := credentialPrefix + id
 	record, _, err := g.book.Get(key)
@@ -188,6 +185,11 @@ func (g *Gate) writeOnce(ctx context.Context, id string) error {
 		return g.revocations.advance(written, id)
 	} else if err != nil {
 		return err
+	}
+	var holder Credential
+	_ = json.Unmarshal(record, &holder) // A revoked one is empty.
+	if holder.Unconfirmed && g.revocations.known().stages[id] == written {
+		txn.Puts = []book.Put{{Key: key}} // It has read nothing since its first revocation, so drones keep their passes.
 	}
 	txn.Conditions = []book.Condition{book.Unchanged(key, record)}
 	return g.book.Do(ctx, txn)

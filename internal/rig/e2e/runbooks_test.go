@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestRotationsThatAreStartedTogetherTakeTurns(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	dir := filepath.Join(p.Dir, "skyledger")
-	other := flock.New(filepath.Join(dir, "provider.lock"))
+	other := flock.New(dir, flock.SetFlag(os.O_RDONLY))
 	require.NoError(t, other.Lock())
 	waiting := exec.CommandContext(patient(t), binary(t), "charter", "rotate-key", "--dir", dir)
 	says, err := waiting.StderrPipe()
@@ -231,4 +232,25 @@ func TestASurvivorThatHasLostANodesFolderFoundsASuccessor(t *testing.T) {
 	}
 	require.NoError(t, pool.WaitReady(patient(t), own...))
 	requireInsulin(t, sky)
+}
+
+func TestARestoreKeepsWhatAColleagueChangedInTheFolderMeanwhile(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1]})
+	dir := filepath.Join(p.Dir, "skyledger")
+	restoring, err := pool.OpenMember(dir)
+	require.NoError(t, err)
+	colleague, err := pool.OpenMember(dir)
+	require.NoError(t, err)
+	colleague.Nodes[0].URL = strings.Replace(colleague.Nodes[0].URL, "127.0.0.1", "localhost", 1)
+	require.NoError(t, colleague.Save())
+
+	empty, err := restoring.EmptyBackup()
+	require.NoError(t, err)
+	require.NoError(t, errOf(restoring.Restore(patient(t), empty)))
+	after, err := pool.OpenMember(dir)
+	require.NoError(t, err)
+	require.NotEqual(t, colleague.Credentials, after.Credentials)
+	require.Equal(t, restoring.Credentials, after.Credentials)
+	require.Equal(t, colleague.URLs(), after.URLs())
 }
