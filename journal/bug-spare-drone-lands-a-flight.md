@@ -6,7 +6,7 @@
 
 **Cause.** The command followed any change of boot time and of place.
 
-**Fix.** It [tells drones apart](last-landing.md#telling-two-drones-apart) by both. While two are heard, nothing counts as landed, and the pilot is told. Signatures are still not checked, so the link must be private.
+**Fix.** It [tells drones apart](last-landing.md#telling-two-drones-apart) by both. While two are heard, nothing counts as landed, and the pilot is told.
 
 **Cost.** A drone that is lost in the air and next heard on the ground with a new battery is not reported until it flies.
 

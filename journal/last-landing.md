@@ -18,7 +18,7 @@ A count is used up too soon by a landing that nobody planned. So the volumes kee
 | Option | Outcome |
 |---|---|
 | Bind a flight to one sender's address | Not built. A router or a ground station gives all drones one address, and a mobile network changes one drone's |
-| MAVLink's signatures | Not built. They keep strangers out, but a fleet's spare has the fleet's key |
+| MAVLink's signatures | They keep strangers out, but a fleet's spare has the fleet's key |
 | Boot time and place | Chosen. A reboot cannot be before the drone was last heard, and a drone cannot leap |
 
 Boot times within 6 s count as one, since PX4 steps its clock by 5 s. Drones that were switched on together are told apart by the leap, which needs both to be heard at once and over 200 m apart. A second drone that boots after the first was lost in the air, and then flies, is taken for the first with a new battery. Nothing in the telemetry that is read tells those two apart.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/signal"
 	"strconv"
 	"strings"
@@ -16,9 +17,10 @@ import (
 
 func mavlinkCommand() *cobra.Command {
 	var (
-		o       operator
-		bridge  mavlink.Bridge
-		address string
+		o                operator
+		bridge           mavlink.Bridge
+		address, keyFile string
+		unsigned         bool
 	)
 	cmd := &cobra.Command{
 		Use:     "mavlink SYSTEM=FLIGHT...",
@@ -27,6 +29,9 @@ func mavlinkCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&address, "link", "udpin:127.0.0.1:14445", "udpin:HOST:PORT or tcpin:HOST:PORT to listen, udpout:HOST:PORT or tcp:HOST:PORT to call, or serial:DEVICE:BAUD")
+	cmd.Flags().StringVar(&keyFile, "signing-key-file", "", "a file with the drones' MAVLink 2 passphrase, or their key in hexadecimal; only frames that it signed are heard")
+	cmd.Flags().BoolVar(&unsigned, "unsigned", false, "listen beyond loopback with no signing key, on a network that no stranger can reach")
+	cmd.MarkFlagsMutuallyExclusive("signing-key-file", "unsigned")
 	cmd.Flags().IntVar(&bridge.Landings, "landings", 0, "end each flight after this many landings, counting every stop on the way (default: end none)")
 	cmd.Flags().Bool("keep-open", false, "end no flight, which is the default")
 	cmd.MarkFlagsMutuallyExclusive("landings", "keep-open")
@@ -38,7 +43,15 @@ func mavlinkCommand() *cobra.Command {
 		if bridge.Flights, err = flightsBySystem(args); err != nil {
 			return err
 		}
-		port, err := mavlink.Open(address)
+		var key *mavlink.Key
+		if keyFile != "" {
+			if key, err = readSigningKey(keyFile); err != nil {
+				return fmt.Errorf("--signing-key-file: %w", err)
+			}
+		} else if !unsigned && mavlink.ListensBeyondLoopback(address) {
+			return fmt.Errorf("anyone who reaches %s could speak for a drone: give --signing-key-file, or --unsigned if that network is private", address)
+		}
+		port, err := mavlink.Open(address, key)
 		if err != nil {
 			return fmt.Errorf("--link: %w", err)
 		}
@@ -53,6 +66,14 @@ func mavlinkCommand() *cobra.Command {
 		}
 		return bridge.Run(ctx)
 	})
+}
+
+func readSigningKey(path string) (*mavlink.Key, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return mavlink.ParseKey(string(text))
 }
 
 func flightsBySystem(args []string) (map[byte]string, error) {

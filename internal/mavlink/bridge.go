@@ -31,6 +31,8 @@ type Link interface {
 	Frames() <-chan frame.Frame
 	// Send speaks as a component of the given system. The message may be lost.
 	Send(system byte, m message.Message)
+	// Refuses reports whether the frames of a system's autopilot are being dropped for their signatures.
+	Refuses(system byte) bool
 }
 
 // Bridge ties the autopilots on a link to flights.

@@ -13,8 +13,10 @@ import (
 )
 
 // spare switches on a second drone with the same system id, which stands at the last pad until the function is called.
-func (r *rig) spare(booted time.Time) (switchOff func()) {
-	other, off := &rig{truth: truth{northM: 350}, booted: booted}, make(chan struct{})
+func (r *rig) spare(booted time.Time) (switchOff func()) { return r.spareAt(350, booted) }
+
+func (r *rig) spareAt(northM float64, booted time.Time) (switchOff func()) {
+	other, off := &rig{truth: truth{northM: northM}, booted: booted}, make(chan struct{})
 	go func() {
 		for wait := step / 4; ; wait = step {
 			select {
@@ -217,11 +219,12 @@ func TestAHazardIsRenewedWhileItsDroneIsHeardToFly(t *testing.T) {
 		r.takeOff()
 		r.alter = losing[*common.MessageGpsRawInt]
 		r.stay(60)
-		require.Zero(r, r.declarations, "the pool sees this silence for itself")
-		r.flight.State = client.StateNonconforming
+		require.Equal(r, 1, r.declarations)
 		r.stay(300)
-		require.Equal(r, 2, r.declarations)
+		require.Equal(r, 3, r.declarations)
+		r.sleep(time.Minute)
+		before := r.declarations
 		r.sleep(time.Hour)
-		require.Equal(r, 2, r.declarations, "a drone that is not heard may have landed")
+		require.Equal(r, before, r.declarations, "a drone that is not heard may have landed")
 	})
 }

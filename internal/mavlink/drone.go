@@ -53,7 +53,8 @@ type drone struct {
 	// saysArmed and saysLanded are the last words, which may be repeats. They never make a drone count as landed.
 	saysArmed  bool
 	saysLanded common.MAV_LANDED_STATE
-	armedAt    time.Time // When a heartbeat last said armed.
+	// armedAt and disarmedAt are when a heartbeat last said each.
+	armedAt, disarmedAt time.Time
 	// Either of landed and standby puts the drone on the ground. MAVLink defines standby as grounded.
 	landed, standby, disarmed word
 	stand                     stand
@@ -87,14 +88,7 @@ func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
 			d.forgetGround()
 		}
 	case *common.MessageHeartbeat:
-		d.saysArmed = m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0
-		if d.saysArmed {
-			d.armedAt = now
-		} else {
-			d.identity.aloneSince = time.Time{}
-		}
-		d.disarmed.hear(!d.saysArmed, sequence)
-		d.standby.hear(!d.saysArmed && m.SystemStatus == common.MAV_STATE_STANDBY, sequence)
+		d.hearHeartbeat(m, sequence, now)
 	default:
 		return
 	}
@@ -103,6 +97,31 @@ func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
 		came.gap = now.Sub(before.last)
 	}
 	d.heard[m.GetID()] = came
+}
+
+func (d *drone) hearHeartbeat(m *common.MessageHeartbeat, sequence byte, now time.Time) {
+	armed, twins := m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0, &d.identity.twins
+	if armed != d.saysArmed {
+		twins.turns = [3]time.Time{twins.turns[1], twins.turns[2], now}
+	}
+	d.saysArmed = armed
+	if armed {
+		d.armedAt = now
+	} else {
+		d.disarmedAt = now
+		d.identity.alone.ground()
+	}
+	d.disarmed.hear(!armed, sequence)
+	d.standby.hear(!armed && m.SystemStatus == common.MAV_STATE_STANDBY, sequence)
+	if shown := d.identity.otherShown(); d.identity.flew.IsZero() && shown.After(twins.shownAt) { // Nothing shows which of the two is the flight's.
+		twins.confused, twins.shownAt = true, shown
+	}
+	twins.settle(armed || d.stage == flying, d.fliesAlone(now), now)
+}
+
+// fliesAlone reports whether the drone says that it flies, and no parked one has been heard lately.
+func (d *drone) fliesAlone(now time.Time) bool {
+	return (d.saysFlying(now) || d.stand.left) && now.Sub(d.disarmedAt) > patience
 }
 
 func (d *drone) forgetGround() { d.landed, d.standby, d.disarmed = word{}, word{}, word{} }
@@ -132,12 +151,13 @@ func (d *drone) hearFix(m *common.MessageGpsRawInt, sequence byte, now time.Time
 func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, now time.Time) {
 	d.clock.correct(milliseconds(m.TimeBootMs), sequence, now)
 	at := position(m, d.clock.date(milliseconds(m.TimeBootMs)))
+	d.identity.twins.compare(at, d.latest, now)
 	if !timely(at.Time, now) || !at.Time.After(d.latest.Time) {
 		return
 	}
 	climbMS := math.Abs(float64(m.Vz) / 100)
 	slow := *at.SpeedMS < stillSpeedMS && climbMS < stillClimbMS
-	still := slow && math.Hypot(distanceM(at.Point, d.latest.Point), at.AltitudeM-d.latest.AltitudeM) < stillStepM
+	still := slow && isStill(d.latest, at)
 	if d.doubt = d.fix.judge(at, climbMS); d.doubt == noDoubt {
 		d.doubt = d.whose(at, slow, now)
 	}
@@ -165,17 +185,24 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 
 // whose doubts a sound position that may be another drone's.
 func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
+	if alone := &d.identity.alone; !slow && d.fliesAlone(now) {
+		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
+	}
 	switch {
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
 			d.identity.last = at
 		}
 		return twoDrones
+	case d.identity.twins.confused:
+		return twoDrones
 	case sameBoot(d.clock.booted, d.identity.flew):
 		return noDoubt
 	case d.identity.shared(now): // Nothing shows which of the two is the flight's.
 		return twoDrones
 	case d.stage != flying:
+		return noDoubt
+	case slow && isStill(d.identity.last, at): // It got a new battery before its landing was beyond doubt.
 		return noDoubt
 	}
 	// The drone was lost in the air, and an autopilot has booted since. One that stands somewhere may be a spare.
@@ -229,18 +256,13 @@ func (d *drone) saysFlying(now time.Time) bool {
 // mayBeAloft reports whether anything suggests that the drone is in the air, with or without a position.
 func (d *drone) mayBeAloft(now time.Time) bool {
 	switch {
-	case d.report.Status == client.StatusAirborne, d.saysFlying(now):
+	case d.report.Status == client.StatusAirborne, d.saysFlying(now), d.identity.twins.armed:
 		return true
 	case timely(d.identity.last.Time, now):
 		return false
 	}
 	// With no position, nothing bears out "on the ground". A second drone's heartbeat may hide that this one is armed.
 	return now.Sub(d.armedAt) <= patience
-}
-
-// armedButDisowned reports whether an armed drone is heard, while the newest position is taken for a second drone's.
-func (d *drone) armedButDisowned(now time.Time) bool {
-	return d.doubt == twoDrones && now.Sub(d.armedAt) <= patience
 }
 
 // parked reports whether the drone has flown, and is known to stand disarmed on the ground now.
@@ -293,6 +315,10 @@ func position(m *common.MessageGlobalPositionInt, date time.Time) client.Positio
 		at.TrackDeg = new(math.Mod(math.Atan2(east, north)*180/math.Pi+360, 360))
 	}
 	return at
+}
+
+func isStill(from, to client.Position) bool {
+	return math.Hypot(distanceM(from.Point, to.Point), from.AltitudeM-to.AltitudeM) < stillStepM
 }
 
 func degrees(lng, lat int32) client.LngLat {

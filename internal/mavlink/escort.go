@@ -19,10 +19,6 @@ const (
 	askEvery    = 3 * time.Second
 	// patience bounds a call, and is how long something may be missing before the pilot is told.
 	patience = 5 * time.Second
-	// declareAfter is how long a drone may fly without its pool knowing.
-	declareAfter = 10 * time.Second
-	// renewEvery is well within the five minutes that a hazard lasts.
-	renewEvery = 2 * time.Minute
 )
 
 // escort serves one flight. Each of its jobs has a goroutine, so that a call that hangs delays no other.
@@ -34,13 +30,13 @@ type escort struct {
 	last     lastLanding
 	say      func(news string)
 
-	began        time.Time
-	reported     time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
-	outcome      string               // What was last said of a report.
-	announced    int                  // The number of the last landing that the pilot was told of. Only follow uses it.
-	abandoned    bool                 // Whether the flight is over and its drone is lost. Only follow sets it.
-	unknownSince time.Time            // Since when the drone may have flown without its pool knowing. Only protect uses it.
-	told         map[string]time.Time // When each standing warning was last sent. Only warn uses it.
+	began     time.Time
+	reported  time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
+	outcome   string               // What was last said of a report.
+	announced int                  // The number of the last landing that the pilot was told of. Only follow uses it.
+	abandoned bool                 // Whether the flight is over and its drone is lost. Only follow sets it.
+	lapse     lapse                // Only protect uses it.
+	told      map[string]time.Time // When each standing warning was last sent. Only warn uses it.
 
 	mu           sync.Mutex
 	drone        *drone
@@ -48,7 +44,7 @@ type escort struct {
 	failingSince time.Time      // Zero if the last report was answered.
 	readAt       time.Time
 	heardAt      time.Time // When the autopilot was last heard.
-	knownAloft   bool      // Whether the last report that was answered was from the air.
+	vouchedAt    time.Time // When a position was last sent, and not refused. A node that is down would take no declaration either.
 	endSent      time.Time // An end may take effect even if it got no answer.
 }
 
@@ -107,9 +103,11 @@ func (e *escort) report(ctx context.Context) {
 	}
 	outcome := "reporting: " + at.Status
 	e.mu.Lock()
+	if client.StatusOf(err) != http.StatusBadRequest {
+		e.vouchedAt = time.Now()
+	}
 	if err == nil {
 		e.reported, e.failingSince = at.Time, time.Time{}
-		e.knownAloft = at.Status == client.StatusAirborne
 	} else if outcome = "a report failed: " + err.Error(); e.failingSince.IsZero() {
 		e.failingSince = at.Time
 	}
@@ -118,48 +116,6 @@ func (e *escort) report(ctx context.Context) {
 		e.outcome = outcome
 		e.say(outcome)
 	}
-}
-
-// protect declares a flight nonconforming if its drone has taken off and cannot be reported.
-//
-// The pool raises a hazard by itself when reports from the air stop. But silence from a drone that it last
-// saw on the ground, or never saw, tells it nothing, and the flight would expire with its drone in the air.
-// Nor do we wait for the pool while an armed drone gives sound positions that we take for another's.
-// A hazard also lapses, so it is renewed for as long as the autopilot is heard.
-func (e *escort) protect(ctx context.Context) {
-	now := time.Now()
-	wait, needed := e.declarationWait(now)
-	switch {
-	case !needed:
-		e.unknownSince = time.Time{}
-	case e.unknownSince.IsZero():
-		e.unknownSince = now
-	case now.Sub(e.unknownSince) >= wait:
-		// With no volumes, this leaves alone any that the operator has declared. A contingent flight stays so.
-		if _, err := e.provider.Declare(ctx, e.id, client.Declaration{State: client.StateNonconforming}); err != nil {
-			e.unknownSince = now.Add(patience - wait) // It is tried again after that long.
-			e.say("the declaration failed: " + err.Error())
-			return
-		}
-		e.unknownSince = now
-		e.announce("flying unreported, hazard declared")
-	}
-}
-
-// declarationWait says whether the drone needs a declaration, and after how long.
-func (e *escort) declarationWait(now time.Time) (wait time.Duration, needed bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if !e.drone.mayBeAloft(now) || timely(e.drone.report.Time, now) {
-		return 0, false
-	}
-	switch e.flight.State {
-	case client.StateActivated:
-		return declareAfter, !e.knownAloft || e.drone.armedButDisowned(now)
-	case client.StateNonconforming, client.StateContingent:
-		return renewEvery, now.Sub(e.heardAt) <= lostAfter/2
-	}
-	return 0, false
 }
 
 // ask requests each message that comes seldom or never. ArduPilot sends no landed state until it is asked, and forgets at a reboot.

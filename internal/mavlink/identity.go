@@ -26,19 +26,46 @@ type identity struct {
 	last client.Position
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
-	// aloneSince is since when every position has been out of reach, from a drone that flies. Otherwise it is zero.
-	aloneSince time.Time
+	alone    solo
 	// otherHeard is when a second drone last showed itself.
 	otherHeard time.Time
+	twins      twins
+}
+
+// solo is a run of positions that are all out of reach, and began with a drone that says that it flies. The zero value is none.
+type solo struct {
+	since time.Time
+	// flew is whether it has moved since, and said armed, while no parked drone was heard. It is then no spare, even if it lands.
+	flew bool
+}
+
+// ground follows a word that the drone is not flying.
+func (s *solo) ground() {
+	if !s.flew {
+		*s = solo{}
+	}
 }
 
 // shared reports whether a second drone is using the system id.
-func (i *identity) shared(now time.Time) bool { return now.Sub(i.otherHeard) <= patience }
+func (i *identity) shared(now time.Time) bool {
+	return i.twins.confused || now.Sub(i.otherShown()) <= patience
+}
+
+func (i *identity) otherShown() time.Time {
+	if i.twins.heardAt.After(i.otherHeard) {
+		return i.twins.heardAt
+	}
+	return i.otherHeard
+}
 
 // followsClock reports whether a SYSTEM_TIME may be from the flight's drone, whose clock so far is c.
 func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 	switch {
-	case c.booted.IsZero(), sameBoot(booted, c.booted), sameBoot(booted, i.flew):
+	case c.booted.IsZero(), booted.Sub(c.booted).Abs() <= clockJitter, booted.Sub(i.flew).Abs() <= clockJitter:
+		return true
+	case sameBoot(booted, c.booted):
+		return i.twins.clockWasSet(c, date, booted, now)
+	case sameBoot(booted, i.flew):
 		return true
 	case booted.After(c.latest.Add(-maxDrift)): // It booted after the other fell silent, so this may be a reboot.
 		return true
@@ -57,16 +84,19 @@ func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 // go on saying armed, which a spare on its pad does not. So we follow a drone that flies on alone after a leap.
 func (i *identity) leaps(at client.Position, flies bool, armedAt, now time.Time) bool {
 	if !i.outOfReach(at, now) {
-		i.aloneSince = time.Time{}
+		i.alone = solo{}
 		return false
 	}
+	if i.alone.flew { // It need not stay armed.
+		armedAt = now
+	}
 	switch {
-	case !flies:
-		i.aloneSince = time.Time{}
-	case i.aloneSince.IsZero():
-		i.aloneSince = now
-	case armedAt.Sub(i.aloneSince) >= correctedAfter:
-		i.aloneSince, i.last = time.Time{}, at
+	case !flies && !i.alone.flew:
+		i.alone = solo{}
+	case i.alone.since.IsZero():
+		i.alone.since = now
+	case armedAt.Sub(i.alone.since) >= correctedAfter:
+		i.alone, i.last = solo{}, at
 		return false
 	}
 	i.otherHeard = now
@@ -79,11 +109,16 @@ func (i *identity) outOfReach(at client.Position, now time.Time) bool {
 	switch {
 	case i.last.Time.IsZero(), apartM <= samePlaceM:
 		return false
-	case apartM > samePlaceM+fastestMS*max(at.Time.Sub(i.last.Time), time.Second).Seconds():
+	case apartM > reachM(at.Time.Sub(i.last.Time)):
 		i.leapedTo = at.Point
 		return true
 	}
 	return i.shared(now) && distanceM(at.Point, i.leapedTo) <= samePlaceM
+}
+
+// reachM is how far apart two positions of one drone can be.
+func reachM(between time.Duration) float64 {
+	return samePlaceM + fastestMS*max(between, time.Second).Seconds()
 }
 
 func sameBoot(a, b time.Time) bool { return a.Sub(b).Abs() <= maxDrift }

@@ -1,47 +1,12 @@
 package mavlink
 
 import (
-	"context"
-	"errors"
-	"net"
 	"testing"
 	"time"
-
-	"github.com/bluenviron/gomavlib/v3"
-	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
-	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
-	"github.com/bluenviron/gomavlib/v3/pkg/frame"
-	"github.com/bluenviron/gomavlib/v3/pkg/streamwriter"
-	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
-
-func TestKnownIssueAnUnsignedFrameSpeaksForADroneThatSigns(t *testing.T) {
-	var kept bool
-	simulate(t, func(r *rig) {
-		near, far := net.Pipe()
-		port, err := open(gomavlib.EndpointCustomClient{Connect: func(context.Context) (net.Conn, error) { return near, nil }})
-		require.NoError(r, err)
-		defer port.Close()
-		isHeard := func(key *frame.V2Key) bool {
-			frames := &frame.Writer{ByteWriter: far, DialectRW: &dialect.ReadWriter{Dialect: spoken}}
-			sender := streamwriter.Writer{FrameWriter: frames, Version: streamwriter.V2, SystemID: system, ComponentID: 1, Key: key}
-			require.NoError(r, errors.Join(frames.DialectRW.Initialize(), frames.Initialize(), sender.Initialize()))
-			require.NoError(r, sender.Write(&common.MessageHeartbeat{SystemStatus: common.MAV_STATE_STANDBY}))
-			select {
-			case <-port.Frames():
-				return true
-			case <-time.After(time.Second):
-				return false
-			}
-		}
-		require.True(r, isHeard(frame.NewV2Key([]byte("the fleet's key"))))
-		kept = !isHeard(nil)
-	})
-	known.Issue(t, kept, "an unsigned heartbeat is taken for that of a drone that signs its frames")
-}
 
 func TestKnownIssueAnUnplannedLandingEndsAFlightAtAStop(t *testing.T) {
 	var kept bool

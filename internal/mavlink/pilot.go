@@ -38,7 +38,11 @@ func (e *escort) warnings(now time.Time) []string {
 	if now.Sub(e.endSent) < time.Minute {
 		all = append(all, "flight is ending, do not take off")
 	}
-	if now.Sub(e.began) > patience {
+	switch {
+	case now.Sub(e.began) <= patience:
+	case now.Sub(e.heardAt) > patience && e.link.Refuses(e.system):
+		all = append(all, "wrong or no signature, not reporting")
+	default:
 		all = append(all, e.drone.trouble(now))
 	}
 	if !e.failingSince.IsZero() && now.Sub(e.failingSince) > patience {

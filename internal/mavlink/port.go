@@ -8,7 +8,9 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bluenviron/gomavlib/v3"
 	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
@@ -23,32 +25,45 @@ var streams = []message.Message{
 	&common.MessageSystemTime{}, &common.MessageGpsRawInt{}, &common.MessageGlobalPositionInt{}, &common.MessageExtendedSysState{},
 }
 
-var spoken = &dialect.Dialect{Version: 3, Messages: append([]message.Message{
-	&common.MessageHeartbeat{}, &common.MessageStatustext{}, &common.MessageCommandLong{},
-}, streams...)}
+// The library is given only what is spoken. It then leaves what is heard undecoded, as the check of a signature needs it.
+var (
+	spoken = &dialect.Dialect{Version: 3, Messages: []message.Message{&common.MessageStatustext{}, &common.MessageCommandLong{}}}
+	heard  = &dialect.Dialect{Version: 3, Messages: append([]message.Message{&common.MessageHeartbeat{}}, streams...)}
+)
 
 var errAddress = errors.New("must be udpin:HOST:PORT, udpout:HOST:PORT, tcpin:HOST:PORT, tcp:HOST:PORT or serial:DEVICE:BAUD")
 
 // Port is a Link over UDP, TCP or a serial line. It connects again by itself.
 type Port struct {
-	node      *gomavlib.Node
-	frames    chan frame.Frame
-	closed    chan struct{}
-	sequences [256]atomic.Uint32
+	node   *gomavlib.Node
+	frames chan frame.Frame
+	closed chan struct{}
+	key    *Key
+	// refusedAt has, for each system, when its autopilot's last frame was refused, in Unix nanoseconds, or 0 if that was taken.
+	refusedAt [256]atomic.Int64
+
+	sending   sync.Mutex // Frames must leave in the order of their timestamps.
+	sequences [256]byte
+	signedAt  uint64
 }
 
 // Open opens an address such as udpin:127.0.0.1:14445. An empty host is loopback.
-func Open(address string) (*Port, error) {
+// With a key, the port signs what it sends, and hears only what is signed.
+func Open(address string, key *Key) (*Port, error) {
 	where, err := endpoint(address)
 	if err != nil {
 		return nil, err
 	}
-	return open(where)
+	return open(where, key)
 }
 
-func open(where gomavlib.EndpointConf) (*Port, error) {
-	p := &Port{frames: make(chan frame.Frame), closed: make(chan struct{}), node: &gomavlib.Node{
-		Endpoints: []gomavlib.EndpointConf{where}, Dialect: spoken, OutVersion: gomavlib.V2,
+func open(where gomavlib.EndpointConf, key *Key) (*Port, error) {
+	kinds := &dialect.ReadWriter{Dialect: heard}
+	if err := kinds.Initialize(); err != nil {
+		return nil, err
+	}
+	p := &Port{key: key, frames: make(chan frame.Frame), closed: make(chan struct{}), node: &gomavlib.Node{
+		Endpoints: []gomavlib.EndpointConf{where}, Dialect: spoken, OutVersion: gomavlib.V2, OutKey: key,
 		OutSystemID:      1,    // It is required, but Send gives each frame its own.
 		HeartbeatDisable: true, // An autopilot could take it for its ground station's, and miss the loss of that.
 	}}
@@ -60,17 +75,54 @@ func open(where gomavlib.EndpointConf) (*Port, error) {
 	if err := p.node.Initialize(); err != nil {
 		return nil, err
 	}
-	go func() {
-		for event := range p.node.Events() {
-			if got, ok := event.(*gomavlib.EventFrame); ok {
-				select {
-				case p.frames <- got.Frame:
-				case <-p.closed:
-				}
+	go p.receive(kinds)
+	return p, nil
+}
+
+func (p *Port) receive(kinds *dialect.ReadWriter) {
+	signatures := verifier{key: p.key, newest: map[stream]uint64{}}
+	for event := range p.node.Events() {
+		got, ok := event.(*gomavlib.EventFrame)
+		if !ok {
+			continue
+		}
+		f, refusedAt := decode(kinds, got.Frame), int64(0)
+		if f == nil {
+			continue
+		}
+		if !signatures.accepts(got.Frame) {
+			refusedAt = time.Now().UnixNano()
+		}
+		if f.ComponentID == byte(common.MAV_COMP_ID_AUTOPILOT1) {
+			p.refusedAt[f.SystemID].Store(refusedAt)
+		}
+		if refusedAt == 0 {
+			select {
+			case p.frames <- f:
+			case <-p.closed:
 			}
 		}
-	}()
-	return p, nil
+	}
+}
+
+// decode returns nil for a frame that is damaged, or of another kind.
+func decode(kinds *dialect.ReadWriter, f frame.Frame) *frame.V2Frame {
+	raw, undecoded := f.GetMessage().(*message.MessageRaw)
+	kind := kinds.GetMessage(f.GetMessage().GetID())
+	if !undecoded || kind == nil || f.GenerateChecksum(kind.CRCExtra()) != f.GetChecksum() {
+		return nil
+	}
+	_, isV2 := f.(*frame.V2Frame)
+	m, err := kind.Read(raw, isV2)
+	if err != nil {
+		return nil
+	}
+	return &frame.V2Frame{SequenceNumber: f.GetSequenceNumber(), SystemID: f.GetSystemID(), ComponentID: f.GetComponentID(), Message: m}
+}
+
+// Refuses implements Link.
+func (p *Port) Refuses(system byte) bool {
+	return time.Since(time.Unix(0, p.refusedAt[system].Load())) <= patience
 }
 
 // Frames yields each frame that comes.
@@ -78,7 +130,14 @@ func (p *Port) Frames() <-chan frame.Frame { return p.frames }
 
 // Send implements Link. It uses the drone's own system id, since QGroundControl shows a drone's pilot no other's text.
 func (p *Port) Send(system byte, m message.Message) {
-	f := &frame.V2Frame{SequenceNumber: byte(p.sequences[system].Add(1)), SystemID: system, ComponentID: byte(common.MAV_COMP_ID_USER1), Message: m}
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	p.sequences[system]++
+	f := &frame.V2Frame{SequenceNumber: p.sequences[system], SystemID: system, ComponentID: byte(common.MAV_COMP_ID_USER1), Message: m}
+	if p.key != nil {
+		p.signedAt = max(p.signedAt+1, signingTime(time.Now()))
+		f.IncompatibilityFlag, f.SignatureTimestamp = frame.V2FlagSigned, p.signedAt
+	}
 	if p.node.FixFrame(f) == nil { // Both fail only for a message that is not in the dialect.
 		_ = p.node.WriteFrameAll(f)
 	}
@@ -88,6 +147,14 @@ func (p *Port) Send(system byte, m message.Message) {
 func (p *Port) Close() {
 	close(p.closed)
 	p.node.Close()
+}
+
+// ListensBeyondLoopback reports whether other machines can send to an address unasked.
+func ListensBeyondLoopback(address string) bool {
+	kind, rest, _ := strings.Cut(address, ":")
+	host, _, _ := net.SplitHostPort(rest) // Open refuses a malformed address.
+	isLoopback := host == "" || host == "localhost" || net.ParseIP(host).IsLoopback()
+	return (kind == "udpin" || kind == "tcpin") && !isLoopback
 }
 
 func endpoint(address string) (gomavlib.EndpointConf, error) {

@@ -23,7 +23,7 @@ func TestAnotherImplementationsFrames(t *testing.T) {
 	require.NoError(t, err)
 	simulate(t, func(r *rig) {
 		near, far := net.Pipe()
-		port, err := open(gomavlib.EndpointCustomClient{Connect: func(context.Context) (net.Conn, error) { return near, nil }})
+		port, err := open(gomavlib.EndpointCustomClient{Connect: func(context.Context) (net.Conn, error) { return near, nil }}, nil)
 		require.NoError(r, err)
 		defer port.Close()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
@@ -52,7 +52,7 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	port, err := Open("tcp:" + listener.Addr().String())
+	port, err := Open("tcp:"+listener.Addr().String(), nil)
 	require.NoError(t, err)
 	defer port.Close()
 	require.Less(t, port.node.IdleTimeout, 30*time.Second, "a flight may be silent for only 60 s")

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,11 +50,12 @@ type rig struct {
 	booted   time.Time
 	sequence byte
 	// alter changes a message, and returns false to lose it. delays says after how many steps each copy of a frame arrives.
-	alter  func(message.Message) bool
-	delays func() []int
-	steps  int
-	onWay  map[int][]frame.Frame
-	frames chan frame.Frame
+	alter    func(message.Message) bool
+	delays   func() []int
+	steps    int
+	onWay    map[int][]frame.Frame
+	frames   chan frame.Frame
+	refusing atomic.Bool
 
 	flight       client.Flight
 	dead, frozen bool
@@ -203,6 +205,8 @@ func losing[M message.Message](m message.Message) bool {
 }
 
 func (r *rig) Frames() <-chan frame.Frame { return r.frames }
+
+func (r *rig) Refuses(byte) bool { return r.refusing.Load() }
 
 func (r *rig) Send(to byte, m message.Message) {
 	r.mu.Lock()

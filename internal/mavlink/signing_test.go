@@ -1,0 +1,86 @@
+package mavlink
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3"
+	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/streamwriter"
+	"github.com/stretchr/testify/require"
+)
+
+func heartbeatFrom(t require.TestingT, system byte, key *Key) []byte {
+	var wire bytes.Buffer
+	frames := &frame.Writer{ByteWriter: &wire, DialectRW: &dialect.ReadWriter{Dialect: heard}}
+	sender := streamwriter.Writer{FrameWriter: frames, Version: streamwriter.V2, SystemID: system, ComponentID: 1, Key: key}
+	require.NoError(t, errors.Join(frames.DialectRW.Initialize(), frames.Initialize(), sender.Initialize()))
+	require.NoError(t, sender.Write(&common.MessageHeartbeat{SystemStatus: common.MAV_STATE_STANDBY}))
+	return wire.Bytes()
+}
+
+func TestOnlyTheKeysHolderSpeaksForADroneThatSigns(t *testing.T) {
+	simulate(t, func(r *rig) {
+		key, err := ParseKey("the fleet's passphrase\n")
+		require.NoError(r, err)
+		same, err := ParseKey(hex.EncodeToString(key[:]))
+		require.NoError(r, err)
+		near, far := net.Pipe()
+		port, err := open(gomavlib.EndpointCustomClient{Connect: func(context.Context) (net.Conn, error) { return near, nil }}, same)
+		require.NoError(r, err)
+		defer port.Close()
+		isHeard := func(wire []byte) bool {
+			_, err := far.Write(wire)
+			require.NoError(r, err)
+			select {
+			case f := <-port.Frames():
+				require.IsType(r, &common.MessageHeartbeat{}, f.GetMessage())
+				return true
+			case <-time.After(time.Second):
+				return false
+			}
+		}
+		behind := heartbeatFrom(r, system+1, key)
+		r.sleep(30 * time.Second)
+		signed := heartbeatFrom(r, system, key)
+		require.True(r, isHeard(signed))
+		require.False(r, port.Refuses(system))
+		require.False(r, isHeard(signed), "a recording")
+		require.False(r, isHeard(heartbeatFrom(r, system, nil)))
+		require.False(r, isHeard(heartbeatFrom(r, system, &Key{1})))
+		require.True(r, port.Refuses(system))
+		require.True(r, isHeard(behind), "another drone's timestamps are its own")
+
+		autopilot := frame.Reader{BufByteReader: bufio.NewReader(far), InKey: key}
+		require.NoError(r, autopilot.Initialize())
+		port.Send(system, &common.MessageStatustext{Text: "signed"})
+		_, err = autopilot.Read()
+		require.NoError(r, err)
+	})
+}
+
+func TestThePilotIsToldOfAWrongKey(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.refusing.Store(true)
+		r.run(Bridge{})
+		r.sleep(7 * time.Second)
+		require.Equal(r, []string{"Airpact: wrong or no signature, not reporting"}, r.texts)
+	})
+}
+
+func TestWhichLinksAreOpenToStrangers(t *testing.T) {
+	for address, want := range map[string]bool{
+		"udpin:0.0.0.0:14445": true, "tcpin:192.0.2.1:5760": true,
+		"udpin::14445": false, "tcpin:localhost:5760": false, "udpin:127.0.0.1:14445": false, "tcp:192.0.2.1:5760": false, "serial:COM3:57600": false,
+	} {
+		require.Equal(t, want, ListensBeyondLoopback(address), address)
+	}
+}

@@ -1,0 +1,89 @@
+package mavlink
+
+// A spare that is switched on with the flight's drone, and stands near it, has nearly its boot time and its place. Nothing then
+// says which of the two a message is from. This file notices such twins, and neither is believed until only one can be meant.
+
+import (
+	"math"
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	// clockJitter is how far apart one clock may put its autopilot's boot.
+	clockJitter = 300 * time.Millisecond
+	// Two positions of one drone are at most slackM apart, beyond what it covers at slackMS over the speed that it states.
+	slackM, slackMS = 10, 10
+)
+
+// twins is the evidence of two drones that cannot be told apart.
+type twins struct {
+	// confused begins when twins show themselves. It outlasts the evidence, since the one that falls silent may be the one in the air.
+	confused bool
+	shownAt  time.Time
+	// heardAt is when twins last showed themselves, even if their places told them apart.
+	heardAt time.Time
+	// armed is whether either has been armed during the confusion.
+	armed bool
+	// apartAt is when two positions were last so far apart that their places tell the drones apart.
+	apartAt time.Time
+	// turns has the last three times at which heartbeats changed between armed and disarmed, the earliest first. One short hop gives two.
+	turns  [3]time.Time
+	second secondClock
+}
+
+// secondClock is a run of SYSTEM_TIME that puts the boot a few seconds from where the drone's clock does.
+type secondClock struct {
+	booted, date time.Time
+	// firstDate is the latest date of the drone's clock, and aloneSince is since when that has not moved.
+	firstDate, aloneSince time.Time
+}
+
+func (t *twins) show(now time.Time) {
+	t.heardAt = now
+	if now.Sub(t.apartAt) > maxGap {
+		t.confused, t.shownAt = true, now
+	}
+}
+
+// settle ends the confusion if one drone is left, and either it flies or neither has been armed.
+func (t *twins) settle(mayHaveFlown, fliesAlone bool, now time.Time) {
+	t.armed = t.confused && (t.armed || mayHaveFlown)
+	if now.Sub(t.shownAt) > patience && (fliesAlone || !t.armed) {
+		t.confused, t.armed = false, false
+	}
+}
+
+// clockWasSet reports whether a boot time a few seconds from c's is the same autopilot's.
+// A PX4 that sets its clock gives one such step. Twins' clocks both go on, by turns.
+func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
+	switch s := &t.second; {
+	case booted.Sub(s.booted).Abs() > clockJitter, date.Sub(s.date) > maxAge:
+		*s = secondClock{booted: booted, firstDate: c.latest, aloneSince: now}
+	case !date.After(s.date): // A repeat.
+		return false
+	case c.latest.After(s.firstDate):
+		s.firstDate, s.aloneSince = c.latest, now
+		t.show(now)
+	}
+	t.second.date = date
+	return now.Sub(t.second.aloneSince) >= correctedAfter
+}
+
+// compare looks at two positions that came one after the other. Twins that booted at the very same moment show only here.
+// One drone's fix can jump too, so the heartbeats must also be saying armed and disarmed by turns.
+func (t *twins) compare(a, b client.Position, now time.Time) {
+	if a.Point == (client.LngLat{}) || b.Point == (client.LngLat{}) { // It has no fix.
+		return
+	}
+	between, acrossM := a.Time.Sub(b.Time).Abs(), distanceM(a.Point, b.Point)
+	explainedM := slackM + (max(*a.SpeedMS, *b.SpeedMS)+slackMS)*between.Seconds()
+	if acrossM > reachM(between) {
+		t.apartAt = now
+	}
+	inTwoPlaces := between <= time.Second && math.Hypot(acrossM, a.AltitudeM-b.AltitudeM) > explainedM
+	if inTwoPlaces && now.Sub(t.turns[0]) <= patience {
+		t.show(now)
+	}
+}
