@@ -35,6 +35,12 @@ type Holding struct {
 	// From and Until say when it was in force, within the minute that the proof covers.
 	From  time.Time `json:"from"`
 	Until time.Time `json:"until"`
+	// FromLatest and UntilLatest are set if that change waited out a stall of the log, or the version was too brief
+	// to be dated. It then came between From and FromLatest, or went between Until and UntilLatest.
+	FromLatest  time.Time `json:"from_latest,omitzero"`
+	UntilLatest time.Time `json:"until_latest,omitzero"`
+	// InDoubt says that the time which was asked about lies in such a span, so it may not have been in force then.
+	InDoubt bool `json:"in_doubt,omitzero"`
 	// Leaf and Path lead from it to the proof's Root.
 	Leaf int64    `json:"leaf"`
 	Path [][]byte `json:"path"`

@@ -66,6 +66,8 @@ A present that had been ahead left two things behind. A standard intent that it 
 
 ## History
 
+[Settled changes](settled-changes.md) replaces this rule for stalls from pool version 5.
+
 The first plan was to find a stall as a gap between readings. There is none: readings wait in the same queue as the write, and are dated all through the stall. But each says what its node had heard. So the index keeps the oldest change that no majority has heard, and once that is 2.5 s old the page is cut short at it. That is 2 s and the 250 ms on each side, so that a shorter stall, which fault runs do not excuse, keeps its history. Pages and proofs have the same format as before.
 
 At first a change counted as heard only once a majority said so. Two fault runs on a starved machine then lost the last seconds before an outage, both on a bare majority, where that means the slowest provider. One of any two is honest, so two now do. A test with one slow provider of three shows the gain. That was not enough: `TestChaosUnderLastingFaults` failed again on a quiet machine. With a bare majority and the link between its two followers cut, only the leader learns what is committed. It goes on clearing flights for about 2 s, and history was cut short at the link's failure. So one provider's word now does. The price is that a liar can hide a stall, and have a write that waited it out dated at its start, as 280435f did with no liar. The cause is inferred from the nodes' messages, since the logs had been compacted.

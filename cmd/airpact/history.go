@@ -76,11 +76,20 @@ func (p *printer) holdings(past *client.History) {
 	} else if len(past.Dropped) == 0 {
 		p.sayf("Nobody held that sky at %s.", utc(past.At))
 	}
+	p.doubts(past)
 	if len(past.Dropped) > 0 {
 		p.sayf("What %s held at %s is NOT shown: this node's history was full, and has dropped it.", strings.Join(past.Dropped, " and "), utc(past.At))
 	}
 	if len(past.Proof.Incomplete) > 0 {
 		p.sayf("Some plans that %s held for under a minute are not recorded.", strings.Join(past.Proof.Incomplete, " and "))
+	}
+}
+
+func (p *printer) doubts(past *client.History) {
+	for _, h := range past.Holdings {
+		if h.InDoubt {
+			p.sayf("It is NOT certain that %s was in force then as %s: it came or went at about that time.", h.ID, h.State)
+		}
 	}
 }
 
@@ -111,6 +120,7 @@ func historyVerifyCommand() *cobra.Command {
 		if len(past.Holdings) > 0 {
 			p.reservations(asReservations(&past))
 		}
+		p.doubts(&past)
 		return nil
 	}
 	return cmd

@@ -24,6 +24,37 @@ type carried struct {
 	Brief    map[string]int
 	// Left is laid out as a page's body.
 	Left []byte
+	// Doubts are those of Left.
+	Doubts    map[uint64]doubt
+	CameBy    map[uint64]int64
+	Unsettled []carriedChange
+}
+
+// carriedChange is a change. An entry that is nil has no bytes.
+type carriedChange struct {
+	Cursor  uint64
+	Date    int64
+	Entries [2][]byte
+}
+
+func (c change) carried() carriedChange {
+	out := carriedChange{Cursor: c.cursor, Date: c.date}
+	for i, e := range []*index.Entry{c.old, c.next} {
+		if e != nil {
+			out.Entries[i] = e.WithoutPositions().Append(nil)
+		}
+	}
+	return out
+}
+
+func (c carriedChange) change() (_ change, err error) {
+	var entries [2]*index.Entry
+	for i, encoded := range c.Entries {
+		if len(encoded) > 0 && err == nil {
+			entries[i], err = index.DecodeEntry(encoded)
+		}
+	}
+	return change{c.Cursor, c.Date, entries[0], entries[1]}, err
 }
 
 func (c *cutter) box() carry.Box {
@@ -34,9 +65,10 @@ func (c *cutter) box() carry.Box {
 func (c *cutter) Carry() (save func()) {
 	var out carried
 	var left []holding
-	if m := c.present; m != nil {
+	var unsettled []change
+	if m := c.present; !m.partial {
 		out = carried{From: m.from, Whole: m.whole, SetBacks: m.setBacks, After: m.after, Came: maps.Clone(m.came), Brief: maps.Clone(m.brief)}
-		left = slices.Clip(m.left)
+		out.CameBy, left, unsettled = maps.Clone(m.cameBy), slices.Clone(m.left), slices.Clone(c.unsettled)
 	}
 	list, put := c.drafts.all(), c.box().Here()
 	return func() {
@@ -51,14 +83,20 @@ func (c *cutter) Carry() (save func()) {
 		for _, h := range left {
 			out.Left = appendHolding(out.Left, h)
 		}
+		for _, waiting := range unsettled {
+			out.Unsettled = append(out.Unsettled, waiting.carried())
+		}
+		out.Doubts = doubtsOf(left)
 		c.warn(put(&out))
 	}
 }
 
 // Reset implements index.Observer.
-func (c *cutter) Reset(index.Position) {
+func (c *cutter) Reset(at index.Position) {
 	c.setBacks.Store(new(c.config.Index.SetBacks()))
-	c.present = nil
+	c.present, c.unsettled = newMinute(0, at.Cursor), nil
+	c.present.partial, c.skipped, c.blindUntil = true, at.Cursor, 0
+	c.Settled(c.config.Index.Settled())
 	var in carried
 	if err := c.box().Take(&in); err != nil {
 		if !c.oneLineage { // A damaged file must not keep a successor from being founded.
@@ -75,12 +113,25 @@ func (c *cutter) Reset(index.Position) {
 		}
 		return list
 	})
-	left, err := holdingsOf([]*page{{body: in.Left}})
-	if in.From == 0 || err != nil {
+	if in.From != 0 {
+		c.resume(&in)
+	}
+}
+
+// resume goes on with a minute that was carried, unless that is damaged.
+func (c *cutter) resume(in *carried) {
+	left, err := holdingsOf([]*page{{body: in.Left}}, in.Doubts)
+	unsettled := make([]change, len(in.Unsettled))
+	for i := 0; i < len(unsettled) && err == nil; i++ {
+		unsettled[i], err = in.Unsettled[i].change()
+	}
+	if err != nil {
 		return
 	}
-	m := &minute{from: in.From, whole: in.Whole, setBacks: in.SetBacks, after: in.After, left: left, came: map[uint64]int64{}, brief: map[string]int{}}
+	m := newMinute(in.From, in.After)
+	m.whole, m.setBacks, m.left = in.Whole, in.SetBacks, left
 	maps.Copy(m.came, in.Came)
+	maps.Copy(m.cameBy, in.CameBy)
 	maps.Copy(m.brief, in.Brief)
-	c.present = m
+	c.present, c.unsettled, c.skipped, c.blindUntil = m, unsettled, 0, 0
 }

@@ -28,10 +28,14 @@ type minute struct {
 	from, until int64
 	whole       bool
 	setBacks    int
+	// partial says that this node has not seen all of it, and so cuts no page.
+	partial bool
 	// after is the last cursor of the page before.
 	after uint64
 	// came has the time at which each version came into force, if its plan had begun by then.
 	came map[uint64]int64
+	// cameBy has the time by which it surely had, if its change waited out a stall.
+	cameBy map[uint64]int64
 	// left has the versions that went after their plans had begun.
 	left []holding
 	// brief counts towards briefBytes, by provider.
@@ -43,8 +47,12 @@ type minute struct {
 // cutter is an index.Timekeeper. Its methods run in the ordered step.
 type cutter struct {
 	*History
-	// present is nil until a minute starts, if this node has not seen all of the one before.
 	present *minute
+	// unsettled has the changes that are in no minute yet, the oldest first.
+	unsettled []change
+	// skipped is the last change that this node has not seen. Such changes may be in doubt until blindUntil.
+	skipped    uint64
+	blindUntil int64
 	// turned is told of every new minute, seen whole or not, and of every page that is signed.
 	turned chan struct{}
 	// oneLineage says that each snapshot which the index takes in follows from what it held, so no draft is undone.
@@ -56,41 +64,135 @@ func startOf(e *index.Entry) int64 {
 	return start
 }
 
+// change is an index.Change with its date. Either entry may be nil.
+type change struct {
+	cursor    uint64
+	date      int64
+	old, next *index.Entry
+}
+
 // Changed implements index.Observer.
-func (c *cutter) Changed(change index.Change) {
-	m := c.present
-	if m == nil {
+func (c *cutter) Changed(made index.Change) {
+	dated := change{made.Cursor, c.config.Index.Recorded(), made.Old, made.New}
+	if c.config.Index.PoolVersion() < 5 { // Its pages have no doubts.
+		c.present.take(dated, index.Settlement{})
 		return
 	}
-	now := c.config.Index.Recorded()
-	if old := change.Old; old != nil && startOf(old) < now {
-		if old.Cursor > m.after {
-			m.brief[old.Owner] += entryBytes + old.Plan.SizeBytes()
-		}
-		if old.Cursor <= m.after || m.brief[old.Owner] <= briefBytes {
-			m.left = append(m.left, holding{entry: old, from: m.heldFrom(old), until: now})
-		}
-		delete(m.came, old.Cursor)
+	c.unsettled = append(c.unsettled, dated)
+}
+
+// Settled implements index.Timekeeper.
+func (c *cutter) Settled(s index.Settlement) {
+	if c.skipped != 0 {
+		c.blindUntil = max(c.blindUntil, s.By)
 	}
-	if e := change.New; e != nil && startOf(e) < now {
-		m.came[e.Cursor] = now
+	if s.Through >= c.skipped {
+		c.skipped = 0
+	}
+	for ; len(c.unsettled) > 0 && c.unsettled[0].cursor <= s.Through; c.unsettled = c.unsettled[1:] {
+		c.present.take(c.unsettled[0], s)
+		c.unsettled[0] = change{}
 	}
 }
 
-func (m *minute) heldFrom(e *index.Entry) int64 { return max(m.from, startOf(e), m.came[e.Cursor]) }
+// take adds a change that is settled.
+func (m *minute) take(c change, s index.Settlement) {
+	if old := c.old; old != nil {
+		h := m.holding(old, c.date)
+		// Dates move only at a reading. A plan that came and went between two would have no time at all.
+		fleeting := h.until <= h.from && (c.next == nil || c.next.Token != old.Token)
+		if (s.Late || fleeting) && h.from < s.By {
+			h.UntilLatest = s.By
+		}
+		if startOf(old) < max(c.date, h.UntilLatest) {
+			m.leave(h)
+		}
+		delete(m.came, old.Cursor)
+		delete(m.cameBy, old.Cursor)
+	}
+	e := c.next
+	if e == nil {
+		return
+	}
+	if startOf(e) < c.date {
+		m.came[e.Cursor] = c.date
+	}
+	if s.Late && startOf(e) < s.By {
+		m.cameBy[e.Cursor] = s.By
+	}
+}
+
+func (m *minute) leave(h holding) {
+	e := h.entry
+	if e.Cursor > m.after {
+		m.brief[e.Owner] += entryBytes + e.Plan.SizeBytes()
+	}
+	if e.Cursor <= m.after || m.brief[e.Owner] <= briefBytes {
+		m.left = append(m.left, h)
+	}
+}
+
+// holding returns a version's stay up to a time. A doubt keeps its start, even if that is in an earlier minute.
+func (m *minute) holding(e *index.Entry, until int64) holding {
+	h := holding{entry: e, from: max(startOf(e), m.came[e.Cursor]), until: until, doubt: doubt{FromLatest: m.cameBy[e.Cursor]}}
+	if h.FromLatest == 0 {
+		h.from = max(h.from, m.from)
+	}
+	return h
+}
 
 // Turned implements index.Timekeeper.
 func (c *cutter) Turned(turn index.Turn) {
 	c.setBacks.Store(&turn.SetBacks)
 	c.turnedAt.Store(turn.At)
-	if m := c.present; m != nil && m.from < turn.Until {
-		m.until, m.open = turn.Until, turn.Open
+	c.Settled(index.Settlement{Through: turn.Through}) // No reading settles what came before the pool's first time.
+	m, next := c.present, newMinute(turn.At, turn.Through)
+	next.whole, next.setBacks = turn.Until != turn.At || turn.Began/wholeEvery != turn.At/wholeEvery, len(turn.SetBacks)
+	if turn.Misdated {
+		c.blindUntil = 0
+	} else {
+		next.inheritDoubts(m)
+	}
+	next.partial = c.skipped != 0 || c.blindUntil > turn.At
+	if !m.partial && m.from < turn.Until {
+		m.until, m.open = turn.Until, before(slices.Clone(c.unsettled), turn)
 		c.drafts.add(&draft{Cursor: turn.Cursor, minute: m})
 	}
 	c.askSoon()
-	c.present = &minute{
-		from: turn.At, whole: turn.Until != turn.At || turn.Began/wholeEvery != turn.At/wholeEvery, setBacks: len(turn.SetBacks), after: turn.Cursor,
-		came: map[uint64]int64{}, brief: map[string]int{},
+	c.present = next
+}
+
+func newMinute(from int64, after uint64) *minute {
+	return &minute{from: from, after: after, came: map[uint64]int64{}, cameBy: map[uint64]int64{}, brief: map[string]int{}}
+}
+
+// inheritDoubts takes over those that outlast the minute before.
+func (m *minute) inheritDoubts(last *minute) {
+	for cursor, by := range last.cameBy {
+		if by > m.from {
+			m.came[cursor], m.cameBy[cursor] = last.came[cursor], by
+		}
+	}
+	for _, h := range last.left {
+		if h.UntilLatest > m.from {
+			m.left = append(m.left, h)
+		}
+	}
+}
+
+// before returns the entries that were in force at a turn, had some last changes not been made.
+func before(unsettled []change, turn index.Turn) iter.Seq[*index.Entry] {
+	return func(yield func(*index.Entry) bool) {
+		for e := range turn.Open {
+			if e.Cursor <= turn.Through && !yield(e) {
+				return
+			}
+		}
+		for _, c := range unsettled {
+			if c.old != nil && c.old.Cursor <= turn.Through && !yield(c.old) {
+				return
+			}
+		}
 	}
 }
 
@@ -106,7 +208,9 @@ func (m *minute) page(pool string, alone bool) *page {
 	all := m.left
 	for e := range m.open {
 		if startOf(e) < m.until {
-			all = append(all, holding{e, m.heldFrom(e), m.until, true})
+			h := m.holding(e, m.until)
+			h.stays = true
+			all = append(all, h)
 		}
 	}
 	slices.SortFunc(all, byProvider)
@@ -114,13 +218,18 @@ func (m *minute) page(pool string, alone bool) *page {
 		Format: Format, Pool: pool, From: timeOf(m.from), Until: timeOf(m.until), Whole: m.whole, SetBacks: m.setBacks,
 		Holdings: int64(len(all)), Root: treeOf(all).root(),
 	}}
+	doubts := doubtsOf(all)
+	if len(doubts) > 0 {
+		p.Format = doubtingFormat
+	}
 	if len(all) > 0 {
-		p.body = layout{ByProvider: true}.record()
+		p.body = layout{ByProvider: true, Doubts: doubts}.record()
 	}
 	var leftOut []byte
 	for _, h := range all {
 		inPageBefore := h.entry.Cursor <= m.after && startOf(h.entry) < m.from
-		if m.whole || !inPageBefore || !h.stays {
+		throughout := inPageBefore && h.stays && h.FromLatest == 0
+		if m.whole || !throughout {
 			p.body = appendHolding(p.body, h)
 		} else if alone {
 			leftOut = appendHolding(leftOut, h)

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 func TestKnownIssueClocksThatAreWrongAlikeMisdateHistory(t *testing.T) {
@@ -59,29 +57,7 @@ func TestKnownIssueASnapshotOfV040LosesItsMinuteUpToTheUpgrade(t *testing.T) {
 	known.Issue(t, err == nil, "history lacks the part of a minute that came before a snapshot of v0.4.0")
 }
 
-func TestKnownIssueHistoryLacksAStallThatAWriteWaitedOut(t *testing.T) {
-	var err error
-	inWorld(t, func(w *world) {
-		w.file(8, 0, time.Hour)
-		w.file(9, 0, time.Hour)
-		w.wait(10 * time.Second)
-		for _, name := range names {
-			w.Node(name).IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
-		}
-		go func() { _, _ = w.Node(names[0]).Cancel(attempts.AsDuty(w.Context()), operator, "9", "") }()
-		during := time.Now().Add(time.Second)
-		w.wait(3 * time.Second)
-		for _, name := range names {
-			w.Node(name).IndexLog.Intercept(nil)
-			w.Node(name).IndexLog.Release()
-		}
-		w.wait(2 * time.Minute)
-		_, err = w.ask(names[0], during.UnixMicro())
-	})
-	known.Issue(t, err == nil, "history has no record of the stall, even of a flight that did not change")
-}
-
-// A keeper that starts in an empty folder stands for a node that has lost its disk, and caught up from a peer's snapshot.
+// A keeper that starts in an empty folder stands for a node that has lost its disk. No seat restarts, so the log shows nothing.
 func TestKnownIssueAMinuteThatNoNodeSawWholeIsLost(t *testing.T) {
 	var err error
 	inWorld(t, func(w *world) {

@@ -20,6 +20,8 @@ const layoutCursor = math.MaxUint64
 type layout struct {
 	// ByProvider says that they are in order of provider, and only then of cursor.
 	ByProvider bool `json:"by_provider"`
+	// Doubts has those of the page's holdings, by cursor.
+	Doubts map[uint64]doubt `json:"doubts,omitempty"`
 	// Dropped lists the providers whose holdings this node has taken out, and Gaps stand for those, in order.
 	Dropped []string `json:"dropped,omitempty"`
 	Gaps    []gap    `json:"gaps,omitempty"`
@@ -33,7 +35,7 @@ type gap struct {
 }
 
 func (l layout) record() []byte {
-	text, _ := json.Marshal(l)                                                                // It has no value that cannot be encoded.
+	text, _ := json.Marshal(l, json.Deterministic(true))                                      // It has no value that cannot be encoded.
 	body, _ := binary.Append(nil, be, record{Cursor: layoutCursor, Bytes: uint32(len(text))}) // Its size is fixed.
 	return append(body, text...)
 }
@@ -76,7 +78,7 @@ func openLast(pages []*page) (*opened, error) {
 		bare[i] = &page{HistoryPage: p.HistoryPage}
 		o.layout, bare[i].body = p.layout()
 	}
-	kept, err := holdingsOf(bare)
+	kept, err := holdingsOf(bare, o.Doubts)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +126,7 @@ func (t *tree) node(level int, n int64) *tlog.Hash { return &t.hashes[tlog.Store
 
 // without returns the page's layout once a provider's holdings have gone too. Each gap is as large as it can be.
 func (o *opened) without(provider string) layout {
-	l := layout{ByProvider: o.ByProvider, Dropped: slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(o.Dropped), provider))))}
+	l := layout{ByProvider: o.ByProvider, Doubts: o.Doubts, Dropped: slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(o.Dropped), provider))))}
 	for first, end := 0, 0; first < len(o.all); first++ {
 		for end = max(end, first); end < len(o.all) && (o.all[end].entry == nil || o.all[end].entry.Owner == provider); {
 			end++

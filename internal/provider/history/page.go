@@ -29,6 +29,11 @@ import (
 // Format is the version of pages, stored or sent, and of their proofs.
 const Format = versions.HistoryPage
 
+// doubtingFormat is that of a page in which some holding has a doubt. Only pool version 5 and later cut one.
+const doubtingFormat = 2
+
+func isKnown(format int) bool { return format == Format || format == doubtingFormat }
+
 var (
 	be         = binary.BigEndian
 	errDamaged = errors.New("history: a page is damaged")
@@ -40,6 +45,24 @@ type holding struct {
 	from, until int64
 	// stays says that the version was still in force when the page ended.
 	stays bool
+	doubt
+}
+
+// doubt has the latest that a holding's from and until can be. Each is zero if that date is good.
+type doubt struct {
+	FromLatest  int64 `json:"from,omitzero"`
+	UntilLatest int64 `json:"until,omitzero"`
+}
+
+// doubtsOf returns the doubts of some holdings, by cursor.
+func doubtsOf(all []holding) map[uint64]doubt {
+	doubts := map[uint64]doubt{}
+	for _, h := range all {
+		if h.doubt != (doubt{}) {
+			doubts[h.entry.Cursor] = h.doubt
+		}
+	}
+	return doubts
 }
 
 // page is a signed head and a body.
@@ -71,7 +94,7 @@ func appendHolding(body []byte, h holding) []byte {
 }
 
 // holdingsOf returns all the holdings of the last of some pages, which follow on from one that can be read alone.
-func holdingsOf(pages []*page) ([]holding, error) {
+func holdingsOf(pages []*page, doubts map[uint64]doubt) ([]holding, error) {
 	type stored struct {
 		record
 		entry []byte
@@ -101,7 +124,7 @@ func holdingsOf(pages []*page) ([]holding, error) {
 		if err != nil {
 			return nil, errDamaged
 		}
-		all = append(all, holding{e, s.From, s.Until, s.Stays})
+		all = append(all, holding{e, s.From, s.Until, s.Stays, doubts[cursor]})
 	}
 	return all, nil
 }

@@ -256,7 +256,7 @@ func (x exchange) ask(q question) (*page, error) {
 		return nil, err
 	}
 	p := new(page)
-	if json.Unmarshal(line, &p.HistoryPage) != nil || p.Format != Format || p.Pool != x.config.Index.Charter().Pool ||
+	if json.Unmarshal(line, &p.HistoryPage) != nil || !isKnown(p.Format) || p.Pool != x.config.Index.Charter().Pool ||
 		p.BodyBytes < 0 || p.SetBacks < 0 || p.From.UnixMicro() < q.From || p.Until.UnixMicro() <= p.From.UnixMicro() {
 		return nil, errDamaged
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -20,13 +21,35 @@ func (h holding) public() client.Holding {
 	return client.Holding{
 		ID: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner, Priority: e.Priority, State: e.State.String(),
 		Token: e.Token.String(), Custodian: e.Custodian, Volumes: receipt.VolumesOf(e.Plan), From: timeOf(h.from), Until: timeOf(h.until),
+		FromLatest: timeOrZero(h.FromLatest), UntilLatest: timeOrZero(h.UntilLatest),
 	}
+}
+
+func timeOrZero(us int64) time.Time {
+	if us == 0 {
+		return time.Time{}
+	}
+	return timeOf(us)
+}
+
+// mayCover reports whether a holding may have been in force at a time.
+func mayCover(h *client.Holding, at time.Time) bool {
+	return !at.Before(h.From) && (at.Before(h.Until) || at.Before(h.UntilLatest))
+}
+
+// isInDoubt is for a time that a holding may cover.
+func isInDoubt(h *client.Holding, at time.Time) bool {
+	return at.Before(h.FromLatest) || !at.Before(h.Until)
 }
 
 func leafOf(h client.Holding) tlog.Hash {
 	b := receipt.AppendTexts(nil, h.ID, h.Kind, h.Provider, h.State, h.Token, h.Custodian)
 	b = receipt.AppendVolumes(be.AppendUint64(b, uint64(h.Priority)), h.Volumes)
-	return tlog.RecordHash(receipt.AppendTime(receipt.AppendTime(b, h.From), h.Until))
+	b = receipt.AppendTime(receipt.AppendTime(b, h.From), h.Until)
+	if !h.FromLatest.IsZero() || !h.UntilLatest.IsZero() {
+		b = receipt.AppendTime(receipt.AppendTime(b, h.FromLatest), h.UntilLatest)
+	}
+	return tlog.RecordHash(b)
 }
 
 // statement is what a provider signs: all of a head but its signatures and the charter's version.
@@ -59,8 +82,8 @@ func signers(p *client.HistoryPage, c *charter.Charter) map[string]client.Signat
 func Verify(h *client.History, c *charter.Charter) (providers []string, err error) {
 	p := &h.Proof
 	switch {
-	case p.Format != Format:
-		return nil, fmt.Errorf("its proof has format %d; this release reads format %d", p.Format, Format)
+	case !isKnown(p.Format):
+		return nil, fmt.Errorf("its proof has format %d; this release reads up to format %d", p.Format, doubtingFormat)
 	case p.Pool != c.Pool:
 		return nil, fmt.Errorf("it is from pool %q, and the charter from pool %q", p.Pool, c.Pool)
 	case h.At.Before(p.From) || !h.At.Before(p.Until) || len(p.Root) != tlog.HashSize:
@@ -80,7 +103,7 @@ func Verify(h *client.History, c *charter.Charter) (providers []string, err erro
 		for i, hash := range held.Path {
 			copy(path[i][:], hash)
 		}
-		if tlog.CheckRecord(path, p.Holdings, tlog.Hash(p.Root), held.Leaf, leafOf(held)) != nil || h.At.Before(held.From) || !h.At.Before(held.Until) {
+		if tlog.CheckRecord(path, p.Holdings, tlog.Hash(p.Root), held.Leaf, leafOf(held)) != nil || !mayCover(&held, h.At) || held.InDoubt != isInDoubt(&held, h.At) {
 			return nil, fmt.Errorf("the providers did not sign that %q held its sky as shown", held.ID)
 		}
 	}

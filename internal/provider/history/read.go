@@ -25,21 +25,34 @@ var (
 var errIncomplete = fmt.Errorf("%w: its hour's pages do not add up to what was signed", ErrMissing)
 
 // Sky returns every entry that was in force at a time, and an answer for that time with no holdings.
+// If a stall leaves any in doubt, it returns the rest with ErrMissing.
 func (h *History) Sky(ctx context.Context, at int64) (entries []*index.Entry, answer *client.History, err error) {
 	page, answer, err := h.open(ctx, at)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, held := range page.all {
-		if held.covers(at) {
+		switch {
+		case !held.covers(at):
+		case held.stalledAt(at):
+			err = ErrMissing
+		default:
 			entries = append(entries, held.entry)
 		}
 	}
-	return entries, answer, nil
+	return entries, answer, err
 }
 
-// covers is false for one that has been dropped, which has no times.
-func (h holding) covers(at int64) bool { return h.from <= at && at < h.until }
+// covers reports whether a holding may have been in force at a time. It is false for one that has been dropped, which has no times.
+func (h holding) covers(at int64) bool { return h.from <= at && at < max(h.until, h.UntilLatest) }
+
+// stalledAt reports whether a time lies in a doubt that is longer than dates are ever out by.
+func (h holding) stalledAt(at int64) bool {
+	within := func(earliest, latest int64) bool {
+		return earliest <= at && at < latest && latest-earliest > index.LongestGap
+	}
+	return within(h.from, h.FromLatest) || within(h.until, h.UntilLatest)
+}
 
 // At returns who held an area at a time, from the holding numbered first on, and the number
 // at which to go on, or 0. The area must be as long as that one microsecond.
@@ -58,7 +71,7 @@ func (h *History) At(ctx context.Context, at int64, area *geo.Plan, first int64)
 			return answer, leaf, nil
 		}
 		shown := held.public()
-		shown.Leaf, shown.Path = leaf, page.tree.path(leaf)
+		shown.Leaf, shown.Path, shown.InDoubt = leaf, page.tree.path(leaf), isInDoubt(&shown, answer.At)
 		answer.Holdings, volumes = append(answer.Holdings, shown), volumes+len(shown.Volumes)
 	}
 	return answer, 0, nil

@@ -259,36 +259,3 @@ func TestAFalseLeapPastTheRetentionPeriodRemovesNoPage(t *testing.T) {
 		}
 	})
 }
-
-// The readings that waited behind the write are dated all through the stall, so they show no gap.
-func TestHistoryDoesNotKnowAStallThatAWriteWaitedOut(t *testing.T) {
-	for _, intoMinute := range []time.Duration{20 * time.Second, 58 * time.Second, 59 * time.Second} {
-		inWorld(t, func(w *world) {
-			w.file(9, 0, time.Hour)
-			w.wait(time.Until(time.Now().Truncate(time.Minute).Add(intoMinute - time.Second)))
-			before := w.sample()
-			w.wait(time.Second)
-			for _, name := range names {
-				w.Node(name).IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
-			}
-			go func() { _, _ = w.Node(names[0]).Cancel(attempts.AsDuty(w.Context()), operator, "9", "") }()
-			began := time.Now()
-			w.wait(3 * time.Second)
-			require.Len(t, w.sample().held, 1)
-			for _, name := range names {
-				w.Node(name).IndexLog.Intercept(nil)
-				w.Node(name).IndexLog.Release()
-			}
-			w.wait(2 * time.Second)
-			after := w.sample()
-			w.wait(2 * time.Minute)
-			for _, name := range names {
-				for waited := 500 * time.Millisecond; waited < 3*time.Second; waited += 500 * time.Millisecond {
-					w.requireUnknown(name, began.Add(waited).UnixMicro())
-				}
-				require.Len(t, w.requireShows(name, before).Holdings, 1)
-				require.Empty(t, w.requireShows(name, after).Holdings)
-			}
-		})
-	}
-}

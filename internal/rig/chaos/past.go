@@ -272,7 +272,10 @@ func (p *past) ask(ctx context.Context, q question) error {
 		return err
 	}
 	p.journal.locked(func() { p.journal.recalled++ })
-	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != q.reservation })
+	// A version is also listed, as in doubt, for as long as its end may have waited. The dates themselves must be the timeline's.
+	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool {
+		return h.ID != q.reservation || h.InDoubt && !q.at.Before(h.Until)
+	})
 	if (q.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != q.token || held[0].State != q.state) {
 		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", q.Nodes[q.node].Name, held, q.at, q.reservation, q.state, q.token)
 	}

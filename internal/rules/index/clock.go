@@ -71,6 +71,8 @@ type watch struct {
 	// borneOut says that a quorum of clocks has agreed with this one since its stopwatch started.
 	// Until then the clock may have started slow, so a step ahead may be its correction, and does not count as stepped.
 	borneOut bool
+	// turnedIn is the last minute in which its return ended a period of history: see noteReturn.
+	turnedIn int64
 	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
 	jumped bool
 	paced  int64
@@ -96,6 +98,9 @@ func (w *watch) fields(k *codec) {
 		number(k, &w.brokeAt)
 		number(k, &w.stepped)
 		k.flag(&w.borneOut)
+	}
+	if k.gated >= 5 {
+		number(k, &w.turnedIn)
 	}
 }
 
@@ -143,7 +148,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		} else {
 			was := s.clock
 			s.hear(party, c)
-			s.date(&was)
+			s.date(party, &was)
 			s.followLeap(&was)
 		}
 		s.endRound()
@@ -238,6 +243,7 @@ func (s *state) setTimeBack(to time.Time) {
 		a.watch.counted = 0
 	}
 	if s.version() >= 5 {
+		s.clock.dating.setBack(s.clock.now)
 		s.coverFalsePlans(max(s.clock.now, s.clock.wanted), leaptTo)
 	}
 }

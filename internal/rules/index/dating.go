@@ -3,9 +3,9 @@ package index
 // This file keeps the time by which history and timelines date changes, and says when it cannot be trusted.
 //
 // A change took effect after the reading before it in the log, and before any provider had heard the reading
-// after it. It is dated by the first, which is the present. That can be far out in three ways: the log
-// stalls in between, the clocks disagree, or the present leaps. Each begins a period of doubt. The period
-// keeps its history unless a change waited out a stall, or the present leapt after a change.
+// after it. It is dated by the first, which is the present, and settling.go finds the second. The present
+// itself may be wrong while the clocks disagree, or as it leaps. Either begins a period of doubt, which keeps
+// its history unless the present proves to have been wrong at one of its changes.
 
 import (
 	"iter"
@@ -16,23 +16,31 @@ const (
 	// maxSetBacks is far more than any pool's life has.
 	maxSetBacks = 1 << 16
 	turnEvery   = 60 * second
-	// longestGap is how long a change may go unheard, before history says that it does not know.
+	// LongestGap is how long a change may go unheard, before history says that it does not know its date.
 	// That is a stall of 2 s, and the 250 ms between readings on each side of it.
-	longestGap = 2*second + second/2
-	// leastDoubt is how long a period of doubt lasts at least, in run time, so that a clock which flickers cuts few pages.
+	LongestGap = 2*second + second/2
+	// leastDoubt is how long a period of doubt outlasts its cause, in run time. Clocks can seem to agree for a moment as an outage ends.
 	leastDoubt = second
 )
 
 type dating struct {
 	// at is the date, and began the date at which the period began. Both are zero before the first reading.
 	at, began int64
-	// doubted is set in a period of doubt, which began at the cursor doubtedAt and the run time doubtedSince.
+	// doubted is set in a period of doubt, which began at the cursor doubtedAt, and last had cause at the run time doubtedSince.
 	// broken is set once its dates have proved wrong.
 	doubted, broken bool
 	doubtedAt       uint64
 	doubtedSince    int64
 	// seen is the cursor at the last reading.
-	seen    uint64
+	seen uint64
+	settling
+	// unsureThrough is the cursor at the last reading that gave cause for doubt. The doubt lasts until that is settled.
+	unsureThrough uint64
+	// disputed says that one of the period's changes took a date from the present while the clocks disagreed.
+	disputed bool
+	// turnAt is a date at which a period ends, although its minute has not.
+	turnAt int64
+	// waiting is version 4's.
 	waiting unheard
 	// setBacks are the times to which the date has gone back, in the order in which it did. The list is never edited.
 	setBacks []int64
@@ -41,13 +49,8 @@ type dating struct {
 
 	// The rest are the present command's, and no part of the state. heard is for a Listener, and leaptFrom for a Waker.
 	turns            []Turn
+	settlements      []Settlement
 	heard, leaptFrom int64
-}
-
-// unheard stands for the changes that no provider is yet known to have applied. It is zero if there are none.
-type unheard struct {
-	// first and last are the earliest possible time at the first and the last of them, and date is the first one's date.
-	first, last, date int64
 }
 
 func (d *dating) fields(k *codec) {
@@ -65,9 +68,15 @@ func (d *dating) fields(k *codec) {
 			number(k, t)
 		}
 	}
+	if k.gated >= 5 {
+		d.settling.fields(k)
+		number(k, &d.unsureThrough)
+		k.flag(&d.disputed)
+		number(k, &d.turnAt)
+	}
 }
 
-// Turn ends one period of history and begins the next. There is one in each minute, and one at each end of a doubt.
+// Turn ends one period of history and begins the next. There is one in each minute, one at each end of a doubt, and one after a provider returns.
 type Turn struct {
 	// Began is a date in the minute in which the period that ends began, and At is the date at which the next one does.
 	Began, At int64
@@ -78,6 +87,10 @@ type Turn struct {
 	// Open has the entries that are in force, after the change Cursor.
 	Open   iter.Seq[*Entry]
 	Cursor uint64
+	// Through is the last change of the period that ends. Those after it are not settled, and belong to the next.
+	Through uint64
+	// Misdated says that the present was wrong in the period that ends.
+	Misdated bool
 }
 
 // Timekeeper is an Observer that keeps history.
@@ -85,6 +98,8 @@ type Timekeeper interface {
 	Observer
 	// Turned comes before the changes of the command that brought it. Every node is told at the same place in the log.
 	Turned(Turn)
+	// Settled comes before the turns of the same command. Version 4 settles nothing.
+	Settled(Settlement)
 }
 
 // Waker is an Observer that must know of outages.
@@ -112,59 +127,71 @@ func (s *state) heardBy(providers int) int64 {
 }
 
 // date follows a reading, before which the clock was as was.
-func (s *state) date(was *clock) {
+func (s *state) date(party string, was *clock) {
 	t, d := &s.clock, &s.clock.dating
 	d.heard = s.heardByMajority()
 	if t.now == 0 {
 		return
 	}
-	moving := s.noteChanges(was)
-	stalled := d.waiting.date != 0 && t.present > d.waiting.date+longestGap
 	leapt := was.now != 0 && t.presentLeaptFrom(was)
 	if leapt && t.present > was.present {
 		d.leaptFrom = was.present
 	}
-	earliest, latest := s.dateBounds()
-	unsure := stalled || leapt || latest > earliest
-	if unsure && !d.doubted {
-		s.beginDoubt()
+	if s.version() < 5 {
+		s.date4(was, leapt)
+		return
 	}
-	d.broken = d.broken || stalled || leapt && s.cursor != d.doubtedAt
-	mayEnd := moving && !unsure // A period that has ended could not be cut short for a stall.
+	earliest, latest := s.dateBounds()
+	wentBack := t.present < was.present
+	s.batchChanges(was)
+	settledSome := s.settleBatches()
+	unsure := leapt || latest > earliest
+	if unsure {
+		if !d.doubted {
+			s.beginDoubt()
+			d.doubtedAt = s.settledThrough() // The changes after that belong to the doubt.
+		}
+		d.unsureThrough, d.doubtedSince = s.cursor, s.runTime()
+	}
+	changed := d.doubted && s.cursor != d.doubtedAt
+	provedAhead, mayHaveBeenWrong := wentBack && changed, leapt && d.disputed
+	d.broken = d.broken || provedAhead || mayHaveBeenWrong
+	mayBeDatedLate := changed && earliest < t.present
+	mayBeSettledEarly := settledSome && latest > t.present && s.settledThrough() > d.doubtedAt
+	d.disputed = d.disputed || mayBeDatedLate || mayBeSettledEarly
+	s.noteReturn(party)
+	cleared := !unsure && s.settledThrough() >= d.unsureThrough
 	switch {
-	case d.doubted && mayEnd && s.runTime() >= d.doubtedSince+leastDoubt:
+	case d.doubted && cleared && s.runTime() >= d.doubtedSince+leastDoubt:
 		s.endDoubt()
 	case d.doubted:
 		d.at = t.present
 	default:
 		d.at = max(d.at, t.present)
-		if mayEnd && d.at/turnEvery > d.began/turnEvery {
+		if d.isTurnDue() {
 			s.turn(Turn{Began: d.began, Until: d.at, At: d.at})
 		}
 	}
 }
 
-// noteChanges brings waiting up to date. It reports false if changes wait, and this reading does not show the log moving.
-func (s *state) noteChanges(was *clock) (moving bool) {
-	d, w := &s.clock.dating, &s.clock.dating.waiting
-	if s.cursor != d.seen {
-		if w.date == 0 {
-			w.first, w.date = was.earliest, d.at
-		}
-		d.seen, w.last = s.cursor, was.earliest
+// noteReturn asks for a turn soon after a provider's readings have broken off. Its node may have caught up from a
+// snapshot, and can then cut no page until the next turn. If the others did the same in that minute, nobody could.
+// A provider gets one such turn in a minute, since each costs every node a page.
+func (s *state) noteReturn(party string) {
+	d, w, minute := &s.clock.dating, &s.accounts[party].watch, s.present()/turnEvery
+	isNewPool := s.runTime() < longestStep+second
+	if w.brokeAt == s.seq && w.turnedIn != minute && !isNewPool {
+		w.turnedIn, d.turnAt = minute, s.present()+second
 	}
-	// On a bare majority with a link cut, only the leader may learn what is committed, and it answers for that.
-	// So one provider's word is enough. A liar can thus have a write that waited out a stall dated at its start.
-	heard := s.heardBy(1)
-	switch {
-	case heard > w.last || w.date == 0:
-		*w = unheard{}
-	case heard > w.first:
-		w.first, w.date = heard, min(w.date+heard-w.first, d.at)
-	default:
-		return false
+}
+
+// isTurnDue reports whether every change is settled that is dated in the period's minute, or before turnAt.
+func (d *dating) isTurnDue() bool {
+	settled := d.at
+	if len(d.batches) > 0 {
+		settled = d.batches[0].date
 	}
-	return true
+	return settled/turnEvery > d.began/turnEvery || d.began < d.turnAt && d.turnAt <= settled
 }
 
 // dateBounds returns the present twice, unless the clocks disagree by over ClockLead. One slow clock is no disagreement.
@@ -201,9 +228,9 @@ func (s *state) endDoubt() {
 	}
 	turn := Turn{Began: d.began, Until: d.at, At: d.at}
 	if d.broken {
-		turn.Until = 0
+		turn.Until, turn.Misdated, d.by = 0, true, 0
 	}
-	d.doubted, d.broken = false, false
+	d.doubted, d.broken, d.disputed = false, false, false
 	s.turn(turn)
 }
 
@@ -211,9 +238,24 @@ func (s *state) turn(turn Turn) {
 	d := &s.clock.dating
 	turn.SetBacks = d.setBacks
 	turn.Open, turn.Cursor = s.all()
+	turn.Through = turn.Cursor
+	if len(d.batches) > 0 {
+		turn.endBefore(d.batches[0])
+	}
 	d.turns = append(d.turns, turn)
 	if !s.before4.Load() {
 		d.began = turn.At
+	}
+}
+
+// endBefore moves a turn back to the first change that is not settled, since that may yet prove to have waited out a stall.
+func (t *Turn) endBefore(first changeBatch) {
+	t.Through, t.At = first.after, min(t.At, max(first.date, t.Began))
+	if t.Misdated {
+		t.At = min(t.At, first.date)
+	}
+	if t.Until = min(t.Until, t.At); t.Until == t.Began { // The period is empty.
+		t.Until = 0
 	}
 }
 
@@ -221,6 +263,9 @@ func (x *Index) tellTurns(s *state) {
 	d := &s.clock.dating
 	for _, o := range x.observers {
 		if keeper, ok := (*o).(Timekeeper); ok {
+			for _, settlement := range d.settlements {
+				keeper.Settled(settlement)
+			}
 			for _, turn := range d.turns {
 				keeper.Turned(turn)
 			}
@@ -232,7 +277,7 @@ func (x *Index) tellTurns(s *state) {
 			listener.Heard(d.heard, max(s.present(), s.clock.wanted))
 		}
 	}
-	d.turns, d.heard, d.leaptFrom = nil, 0, 0
+	d.turns, d.settlements, d.heard, d.leaptFrom = nil, nil, 0, 0
 }
 
 // Dated returns the date of the changes that an Observer is being told of, and only an Observer may call it.

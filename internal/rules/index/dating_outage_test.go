@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // chronicle notes what history would.
@@ -11,30 +13,49 @@ type chronicle struct {
 	x     *Index
 	dates []int64
 	turns []Turn
-	// datedBefore has how many changes came before each turn.
-	datedBefore []int
+	// first is the cursor before the first change, and latest has the latest date of each change that is settled.
+	first  uint64
+	latest []int64
 }
 
-func (c *chronicle) Changed(Change) { c.dates = append(c.dates, c.x.Recorded()) }
-func (*chronicle) Reset(Position)   {}
-func (c *chronicle) Turned(turn Turn) {
-	c.turns, c.datedBefore = append(c.turns, turn), append(c.datedBefore, len(c.dates))
-}
-
-// shows returns how many changes a page would show as made by a time, if a period that has ended covers it.
-func (c *chronicle) shows(at int64) (changes int, known bool) {
-	for i := 1; i < len(c.turns); i++ {
-		if c.turns[i-1].At <= at && at < c.turns[i].Until {
-			changes = c.datedBefore[i-1]
-			for _, date := range c.dates[changes:c.datedBefore[i]] {
-				if date <= at {
-					changes++
-				}
-			}
-			return changes, true
+func (c *chronicle) Changed(Change)    { c.dates = append(c.dates, c.x.Recorded()) }
+func (c *chronicle) Reset(at Position) { c.first = at.Cursor - uint64(len(c.dates)) }
+func (c *chronicle) Turned(turn Turn)  { c.turns = append(c.turns, turn) }
+func (c *chronicle) Settled(s Settlement) {
+	for _, date := range c.dates[len(c.latest) : s.Through-c.first] {
+		if s.Late {
+			date = s.By
 		}
+		c.latest = append(c.latest, date)
 	}
-	return 0, false
+}
+
+// bounds returns how many changes a page would show as surely made by a time, and as perhaps made, if a period that has ended covers it.
+func (c *chronicle) bounds(at int64) (surely, perhaps int, known bool) {
+	for i := 1; i < len(c.turns); i++ {
+		if at < c.turns[i-1].At || at >= c.turns[i].Until {
+			continue
+		}
+		before := int(c.turns[i-1].Through - c.first)
+		surely, perhaps = before, before
+		for n := before; n < int(c.turns[i].Through-c.first); n++ {
+			if c.dates[n] <= at {
+				surely, perhaps = surely+1, perhaps+1
+			}
+		}
+		for n, latest := range c.latest {
+			if c.dates[n] <= at && at < latest {
+				surely--
+			}
+		}
+		return surely, perhaps, true
+	}
+	return 0, 0, false
+}
+
+func (c *chronicle) shows(at int64) (surely int, known bool) {
+	surely, _, known = c.bounds(at)
+	return surely, known
 }
 
 func (c *chronicle) knows(at int64) bool {
@@ -43,8 +64,8 @@ func (c *chronicle) knows(at int64) bool {
 }
 
 // chronicled returns a pool with two providers down, in a period of history that began a moment ago.
-func chronicled(t *testing.T) (*seats, *chronicle) {
-	s := newSeats(t)
+func chronicled(t *testing.T, edits ...func(*charter.Charter)) (*seats, *chronicle) {
+	s := newSeats(t, edits...)
 	s.stop("d", "e")
 	c := &chronicle{x: s.Index}
 	s.Observe(c)
@@ -55,13 +76,16 @@ func chronicled(t *testing.T) (*seats, *chronicle) {
 	return s, c
 }
 
-func TestAnOutageKeepsItsHistoryUnlessAChangeWaitedThroughIt(t *testing.T) {
+func TestAnOutageKeepsItsHistory(t *testing.T) { aroundGate5(t, outageKeepsItsHistory) }
+
+// Version 4 has no history of an outage that a change waited through.
+func outageKeepsItsHistory(t *testing.T, gated bool, version func(*charter.Charter)) {
 	for name, c := range map[string]struct {
 		readingsBefore int64 // for how long readings follow the change, before the outage
 		known          bool
 	}{"heard before the outage": {second, true}, "still waiting": {0, false}} {
 		t.Run(name, func(t *testing.T) {
-			s, history := chronicled(t)
+			s, history := chronicled(t, version)
 			filed := s.truth
 			s.file("a", flight("f", pad(hour, 2*hour)))
 			s.run(c.readingsBefore)
@@ -74,8 +98,11 @@ func TestAnOutageKeepsItsHistoryUnlessAChangeWaitedThroughIt(t *testing.T) {
 			s.run(70 * second)
 			require.InDelta(t, resumed, history.dates[1], float64(second/2))
 			require.True(t, history.knows(filed-second))
-			require.Equal(t, c.known, history.knows(filed+second/2))
-			require.Equal(t, c.known, history.knows(resumed-second))
+			for _, at := range []int64{filed + second/2, resumed - second} {
+				surely, known := history.shows(at)
+				require.Equal(t, c.known || gated, known)
+				require.Equal(t, c.known, surely == 1)
+			}
 			require.True(t, history.knows(resumed+2*second))
 		})
 	}

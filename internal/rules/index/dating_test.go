@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // stall holds back a change and the readings behind it, and then logs them all.
@@ -61,8 +61,8 @@ func TestHistoryIsRightOrDoesNotKnowUnderDrawnFaults(t *testing.T) {
 			for range 4 {
 				s.run(pick(r, 0, readingEvery, second, 8*second))
 				switch r.IntN(4) {
-				case 0: // The known issue below is about a stall's first quarter of a second.
-					moments = append(moments, s.truth-second, s.truth+second/2, s.truth+4*second)
+				case 0:
+					moments = append(moments, s.truth-second, s.truth, s.truth+second/2, s.truth+4*second)
 					s.stall(10*second, change)
 				case 1, 2:
 					change()
@@ -79,20 +79,20 @@ func TestHistoryIsRightOrDoesNotKnowUnderDrawnFaults(t *testing.T) {
 		require.Len(t, history.dates, len(made))
 		for _, at := range moments {
 			asked++
-			shown, knows := history.shows(at)
+			surely, perhaps, knows := history.bounds(at)
 			if !knows {
 				continue
 			}
 			answered++
 			least, _ := slices.BinarySearch(made, at-slack)
 			most, _ := slices.BinarySearch(made, at+slack)
-			require.True(t, least <= shown && shown <= most, "seed %d: at %d history shows %d changes, not %d to %d", seed, at, shown, least, most)
+			require.True(t, least <= perhaps && surely <= most, "seed %d: at %d history shows %d to %d changes, not %d to %d", seed, at, surely, perhaps, least, most)
 		}
 	}
-	require.Greater(t, answered, asked/5)
+	require.Greater(t, answered, asked/2)
 }
 
-// On a bare majority two providers may apply the log seconds late. The third shows that it moves.
+// On a bare majority two providers may apply the log seconds late. The third may be lying, so the change is listed as in doubt.
 func TestTwoSlowProvidersOfThreeCostNoHistory(t *testing.T) {
 	s, history := chronicled(t)
 	s.start(parties...)
@@ -112,33 +112,41 @@ func TestTwoSlowProvidersOfThreeCostNoHistory(t *testing.T) {
 		}
 	}
 	s.run(70 * second)
-	shown, knows := history.shows(began + 3*second)
+	_, shown, knows := history.bounds(began + 3*second)
 	require.True(t, knows)
 	require.Equal(t, 1, shown)
 }
 
-// The first readings of a stall still bring news of those before it, so the minute's page ends as if the log were moving.
-func TestKnownIssueAStallThatBeginsAsAMinuteEndsIsMisdatedForAMoment(t *testing.T) {
-	s, history := chronicled(t)
-	s.start(parties...)
-	s.run(turnEvery - s.truth%turnEvery - readingEvery)
-	for i, party := range parties { // The pool is busy, so some change always waits.
-		s.file("a", flight(i, disc(100*float64(i), 5000, 30, hour, 2*hour)))
-		s.truth += readingEvery / 5
-		s.must(Done, party, s.reading(party))
-	}
-	began := s.truth
-	s.stall(10*second, func() { s.file("a", flight("waits", pad(3*hour, 4*hour))) })
-	s.run(5 * second)
-	require.False(t, history.knows(began+second/2))
-	shown, _ := history.shows(history.dates[len(parties)])
-	known.Issue(t, shown == len(parties), "history shows a change ten seconds before it took effect")
+// The first readings of a stall still bring news of those before it, as if the log were moving.
+func TestAStallThatBeginsAsAMinuteEndsIsNotMisdated(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		misdated := false
+		for try := range 10 {
+			s, history := chronicled(t, version)
+			made := 5 + 5*(try/5)
+			s.truth += int64(try%5) * readingEvery / 5 // Each provider's reading has its turn to end the minute.
+			s.start(parties...)
+			s.run(turnEvery - s.truth%turnEvery - readingEvery)
+			for i := range made { // The pool is busy, so some change always waits.
+				s.file("a", flight(i, disc(100*float64(i), 5000, 30, hour, 2*hour)))
+				s.truth += readingEvery / 5
+				s.must(Done, parties[i%5], s.reading(parties[i%5]))
+			}
+			began := s.truth
+			s.stall(10*second, func() { s.file("a", flight("waits", pad(3*hour, 4*hour))) })
+			s.run(70 * second)
+			require.Equal(t, gated, history.knows(began+second))
+			shown, _ := history.shows(history.dates[made])
+			misdated = misdated || shown > made
+		}
+		require.Equal(t, !gated, misdated, "version 4 shows the change ten seconds before it took effect")
+	})
 }
 
 // A change and the readings behind it wait for ten seconds. The liar makes up its own readings as the log goes on.
-func TestKnownIssueOneLiarHidesAStallFromHistory(t *testing.T) {
-	misdates := func(liar string) bool {
-		s, history := chronicled(t)
+func TestOneLiarHidesNoStallFromHistory(t *testing.T) {
+	misdates := func(t *testing.T, version func(*charter.Charter), liar string) bool {
+		s, history := chronicled(t, version)
 		s.start(parties...)
 		s.run(10 * second)
 		began, heard := s.truth, s.Earliest()
@@ -157,6 +165,33 @@ func TestKnownIssueOneLiarHidesAStallFromHistory(t *testing.T) {
 		shown, knows := history.shows(began + 3*second)
 		return knows && shown == 1
 	}
-	require.False(t, misdates("nobody"))
-	known.Issue(t, !misdates("a"), "history shows a change seven seconds before it took effect")
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		require.False(t, misdates(t, version, "nobody"))
+		require.Equal(t, !gated, misdates(t, version, "a"))
+	})
+}
+
+func TestALogThatCrawlsKeepsAllItsHistory(t *testing.T) {
+	s, history := chronicled(t)
+	began := s.truth
+	for i := range 50 {
+		s.stall(3*second, func() { s.file("a", flight(i, disc(100*float64(i), 5000, 30, hour, 2*hour))) })
+		if i%5 == 4 { // No provider so much as reads its clock.
+			s.truth += 4 * second
+		}
+	}
+	for at := began; at < s.truth-70*second; at += readingEvery {
+		require.True(t, history.knows(at))
+	}
+}
+
+func TestAProviderThatKeepsRestartingEndsOnePeriodMoreInAMinute(t *testing.T) {
+	s, history := chronicled(t)
+	s.run(turnEvery - s.truth%turnEvery + second)
+	before := len(history.turns)
+	for range 50 {
+		s.start("a")
+		s.run(second)
+	}
+	require.Len(t, history.turns, before+1)
 }

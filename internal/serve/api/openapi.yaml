@@ -1463,6 +1463,9 @@ components:
               volumes: {$ref: "#/components/schemas/Volumes"}
               from: {type: string, format: date-time}
               until: {type: string, format: date-time}
+              from_latest: {type: string, format: date-time, description: It came into force between `from` and this. Absent if `from` is good.}
+              until_latest: {type: string, format: date-time, description: It went between `until` and this. Absent if `until` is good.}
+              in_doubt: {type: boolean, description: "`at` lies in one of those spans, so it may not have been in force then."}
               leaf: {type: integer}
               path: {type: array, items: {type: string, format: byte}}
         proof:
