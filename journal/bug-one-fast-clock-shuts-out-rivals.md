@@ -8,6 +8,6 @@
 
 **Fix:** A step that the clock's own stopwatch did not measure, while two other providers ran on unbroken, no longer counts against credentials at other nodes. From pool version 5 it does not count against a place that was logged after it. Leaving it out of the latest possible time altogether was rejected on paper: three machines that slept give the same log, and a rival could then be cleared onto an overdue drone.
 
-**Cost:** If three machines sleep and only one's clock is corrected, the other two take a credential that expired meanwhile, until a second clock is. A clock that *restarts* fast still holds up its rivals, since that is the log of two clocks that stood still: `TestKnownIssueAClockThatRestartsFastHoldsUpItsRivals`.
+**Cost:** If three machines sleep and only one's clock is corrected, the other two take a credential that expired meanwhile, until a second clock is. A clock that *restarts* fast still holds up its rivals unless it is [unset](unset-clocks.md), since that is the log of two clocks that stood still: `TestKnownIssueAClockThatRestartsFastHoldsUpItsRivals`.
 
 **Test:** `index.TestALoneStepHoldsUpOnlyWhatMeetsAPlaceFromBeforeIt`, `index.TestALoneStepStillProtectsAnIntentInTheAir`, `provider.TestOneClockThatJumpsShutsOutNoRivalsOperator`.

@@ -140,7 +140,7 @@ func (n *node) openIndex() (err error) {
 func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
-		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
+		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Synced: n.clockIsSynced, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
 		Revocations: n.revocations, FirstVersion: n.charters.Present.InForce(),
 		ReplacesABook: n.replacesABook(),

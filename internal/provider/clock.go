@@ -4,29 +4,29 @@ package provider
 
 import (
 	"math/rand/v2"
-	"time"
 
+	"github.com/airpact/airpact/internal/base/sysclock"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// stopwatch measures how long this process has run, on the monotonic clock, which
-// setting the time does not move. The index compares it with the node's clock, and
-// so tells a jump from time that has passed.
+// stopwatch measures how long this process has run or slept. The index compares
+// it with the node's clock, and so tells a jump from time that has passed.
 type stopwatch struct {
-	name    uint64
-	started time.Time
+	name uint64
+	*sysclock.Stopwatch
 }
 
-func newStopwatch() stopwatch { return stopwatch{rand.Uint64(), time.Now()} }
+func newStopwatch() stopwatch { return stopwatch{rand.Uint64(), sysclock.Start()} }
 
 // sendReading tells the pool the time, if this node holds its provider's seat.
 func (p *Provider) sendReading(w stopwatch) {
 	seated := p.log.Status().Voter
 	p.seated.Store(seated)
 	if seated {
-		heard := p.index.Earliest() // It must have been heard by the time that the stopwatch is read.
-		reading := &index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds(), Heard: heard}
+		heard := p.index.Earliest()             // It must have been heard by the time that the stopwatch is read.
+		synced := p.synced != nil && p.synced() // If it were asked afterwards, a daemon might have set the clock in between.
+		reading := &index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: w.Elapsed().Microseconds(), Heard: heard, Synced: synced}
 		_, _ = p.log.Submit(p.index.Encode(reading), replica.Reading) // The next reading makes up for one that fails.
 	}
 }

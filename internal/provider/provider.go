@@ -81,6 +81,8 @@ type Config struct {
 	Network Network
 	// WebhookTransport, if set, stands in for the network between this node and operators' receivers.
 	WebhookTransport http.RoundTripper
+	// Synced reports whether a time daemon has set the node's clock. It may be nil.
+	Synced func() bool
 	// Now is the node's clock.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -120,6 +122,7 @@ type Provider struct {
 	steps   *timeline.Steps
 	network *pacedNetwork
 	clock   func() time.Time
+	synced  func() bool
 	logger  *slog.Logger
 
 	seated    atomic.Bool // this node held the provider's seat at the last reading
@@ -144,7 +147,7 @@ func New(config Config) (*Provider, error) {
 	p := &Provider{
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: secret.New(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
-		steps: config.Steps, network: newPacedNetwork(config.Network), clock: config.Now, logger: config.Logger,
+		steps: config.Steps, network: newPacedNetwork(config.Network), clock: config.Now, synced: config.Synced, logger: config.Logger,
 	}
 	p.News = news.NewRoom(newsSource{p})
 	p.positions.reports = map[index.ID]Position{}

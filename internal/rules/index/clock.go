@@ -71,6 +71,8 @@ type watch struct {
 	// borneOut says that a quorum of clocks has agreed with this one since its stopwatch started.
 	// Until then the clock may have started slow, so a step ahead may be its correction, and does not count as stepped.
 	borneOut bool
+	// syncedAt is the run time of its last reading that was Synced. It is zero if there is none within daemonPatience.
+	syncedAt int64
 	// turnedIn is the last minute in which its return ended a period of history: see noteReturn.
 	turnedIn int64
 	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
@@ -101,6 +103,7 @@ func (w *watch) fields(k *codec) {
 	}
 	if k.gated >= 5 {
 		number(k, &w.turnedIn)
+		number(k, &w.syncedAt)
 	}
 }
 
@@ -136,6 +139,9 @@ func (c *Clock) fields(k *codec) {
 	if !k.former {
 		number(k, &c.Heard)
 	}
+	if k.gated >= 5 {
+		k.flag(&c.Synced)
+	}
 }
 
 func (c *Clock) prepare(_ *state, party string) step {
@@ -170,7 +176,7 @@ func (s *state) followLeap(was *clock) {
 	if s.latestPossible() < max(was.present, was.utmost)-ClockLead {
 		s.redate(s.latestPossible())
 	}
-	if t.now > was.now+alarmingGap || t.presentLeaptFrom(was) {
+	if t.now > was.now+alarmingGap || t.presentLeaptFrom(was) || s.leaptPastUnsetClocks(was) {
 		s.redrawAfterLeap()
 	}
 }

@@ -23,6 +23,8 @@ type seats struct {
 	offset  map[string]int64
 	down    map[string]bool
 	started map[string]int64
+	// daemons says that each machine has a time daemon, and so knows whether its clock has been set.
+	daemons bool
 }
 
 func newSeats(t *testing.T, edits ...func(*charter.Charter)) *seats {
@@ -53,7 +55,10 @@ func (s *seats) skew(by int64, parties ...string) {
 }
 
 func (s *seats) reading(party string) *Clock {
-	return &Clock{Now: s.truth + s.offset[party], Stopwatch: uint64(s.started[party]), Elapsed: s.truth - s.started[party], Heard: s.Earliest()}
+	return &Clock{
+		Now: s.truth + s.offset[party], Stopwatch: uint64(s.started[party]), Elapsed: s.truth - s.started[party], Heard: s.Earliest(),
+		Synced: s.daemons && s.offset[party] == 0,
+	}
 }
 
 func (s *seats) run(length int64) {

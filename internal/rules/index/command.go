@@ -248,6 +248,8 @@ type Clock struct {
 	Elapsed   int64
 	// Heard is Index.Earliest as the sender's copy showed it when it read its stopwatch.
 	Heard int64
+	// Synced says that a time daemon has set the clock, and keeps it within ClockLead. Version 4 drops it.
+	Synced bool
 }
 
 // Forget drops up to MaxForget of the sender's tombstones whose Cursor is at most Through.

@@ -6,6 +6,8 @@ package index
 // But that clock's own stopwatch measured no such time, and the two others have run on unbroken. The only true story
 // with that log is that all three machines slept, and two have yet to notice. So a lone step still protects whatever
 // was in the air before it. It does not count against credentials, or against a place that has been logged since.
+//
+// A clock that restarts fast has made a lone step too, if its own machine says that it is unset: see unset_clocks.go.
 
 // doubt is how late it may be.
 type doubt struct {
@@ -20,21 +22,27 @@ func (s *state) doubt() doubt {
 	if whole.latest <= onTime || s.before4.Load() {
 		return whole
 	}
-	recent := s.recentWatches(s.rules.Load().charter)
+	recent, latest := s.recentWatches(s.rules.Load().charter), s.present()
 	var stepped watches
 	for _, w := range recent {
-		if !w.borneOut || max(unstepped(w), w.counted) > onTime { // It has restarted or paused, so there may have been an outage.
+		switch {
+		case w.counted > onTime: // It has paused, so there may have been an outage.
 			return whole
-		}
-		if w.stepped > 0 {
+		case w.isUnset() && !w.borneOut && reading(w) > onTime:
+			stepped = append(stepped, w)
+			continue
+		case !w.borneOut, unstepped(w) > onTime: // The same holds if it has restarted.
+			return whole
+		case w.stepped > 0:
 			stepped = append(stepped, w)
 		}
+		latest = max(latest, unstepped(w))
 	}
 	const itselfAndTwo = 3
 	if len(stepped) != 1 || len(recent.since(brokeAt(stepped[0]))) < itselfAndTwo {
 		return whole
 	}
-	return doubt{max(s.present(), recent.ranked(unstepped).reachedBy(1)), stepped[0].brokeAt}
+	return doubt{latest, stepped[0].brokeAt}
 }
 
 // LatestLikely is LatestPossible, less a step ahead that one clock has made alone.

@@ -39,7 +39,7 @@ func (s *state) hear(party string, c *Clock) {
 
 	measured := min(recent.ranked(counted).reachedBy(two), clocks.reachedBy(1))
 	// The first provider back from a stop must not make a quorum with readings from before it.
-	together := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).ranked(reading)
+	together := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).whichAreSet().ranked(reading)
 	agreed := together.reachedBy(leapQuorum(members))
 	if together.near(c.Now) >= leapQuorum(members) {
 		s.accounts[party].watch.borneOut = true
@@ -53,7 +53,7 @@ func (s *state) hear(party string, c *Clock) {
 	}
 	t.now = max(t.now, min(t.earliest, t.wanted))
 
-	middle := max(t.earliest, recent.ranked(unstepped).reachedBy(len(recent)/2+1))
+	middle := max(t.earliest, recent.middle(majority))
 	if middle > t.present || middle < t.present-ClockLead {
 		t.present = middle
 	}
@@ -61,8 +61,8 @@ func (s *state) hear(party string, c *Clock) {
 	t.soonest = min(max(t.earliest, clocks[0]), t.present)
 
 	uncontradicted := len(current) - majority + 1
-	latest := current.ranked(unstepped).reachedBy(max(two, uncontradicted))
-	utmost := current.ranked(reading).reachedBy(max(1, uncontradicted))
+	latest := current.ranked(current.raisingUnset(unstepped)).reachedBy(max(two, uncontradicted))
+	utmost := current.ranked(current.raisingUnset(reading)).reachedBy(max(1, uncontradicted))
 	if len(current) < majority { // Too few have been heard to take back what others read.
 		latest, utmost = max(latest, t.latest), max(utmost, t.utmost)
 	}
@@ -95,6 +95,7 @@ func (s *state) take(party string, c *Clock, members *charter.Charter) {
 	// from the time at the reading's turn, the reading's wait in a queue would be counted twice.
 	w.counted = min(max(w.counted, min(c.Heard, s.clock.earliest), 0), lastTime)
 	w.last, w.heard, w.seq = *c, true, s.seq
+	w.noteSync(s.runTime())
 	// A minority that sends readings without pause ends a round with each of the
 	// others' readings. Even then, no provider's next one is this many rounds away.
 	w.roundsLeft = len(members.Providers) + 1
