@@ -90,15 +90,41 @@ func TestAFlagThatCameAndWentDuringAnOutageIsShown(t *testing.T) {
 	})
 }
 
-func TestKnownIssueACauseThatMovesOverAFlightDuringAnOutageLeavesNoStep(t *testing.T) {
-	var events []string
+func TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		rival := w.Node("charlie-1")
 		w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inAlpha))
-		e := w.file(rival, emergency, "e", w.outranking(0, inBravo))
-		events = w.eventsAfterAnOutage(
-			func() { w.file(rival, emergency, "e", replacing(e, w.outranking(0, inAlpha))) },
-			func() { w.cancel(rival, emergency, "e") })
+		e := w.file(rival, emergency, "e", w.outranking(0, inAlpha))
+		w.wait(10 * time.Second)
+		to := func(lng float64) func() {
+			return func() { e = w.file(rival, emergency, "e", replacing(e, w.outranking(0, lng))) }
+		}
+		want := []string{"filed", "activated", "flagged", "flagged", "flagged"}
+		require.Equal(w, want, w.eventsAfterAnOutage(to(inAlpha), to(inBravo), to(inAlpha), to(inAlpha), to(inBravo), to(inAlpha), to(inBravo)))
+
+		w.Weaken()
+		w.Undo() // Every node replays the whole log.
+		w.wait(5 * time.Second)
+		_, events := w.timeline(w.Node("alpha-1"))
+		require.Equal(w, want, events)
+	})
+}
+
+// Steps that begin after the cause has gone stand for a node that has caught up from a snapshot.
+func TestKnownIssueAFlagThatEveryNodeSkipsByASnapshotLeavesNoStep(t *testing.T) {
+	var events []string
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("charlie-1")
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		w.wait(10 * time.Second)
+		a.Kill()
+		w.file(rival, emergency, "e", w.outranking(0, inAlpha))
+		w.wait(10 * time.Second)
+		w.cancel(rival, emergency, "e")
+		a.Reconfigure(t, func(c *provider.Config) { c.Steps = timeline.NoteSteps(rival.Index, "alpha") })
+		w.wait(5 * time.Second)
+		_, events = w.timeline(a)
+		require.Equal(w, []string{"filed", "activated"}, events[:2])
 	})
 	known.Issue(t, len(events) > 2, "the timeline has only %v, and no sign of the flag", events)
 }

@@ -3,13 +3,14 @@ package timeline
 // This file notes the flags that a node passes as it catches up.
 //
 // The tracker looks only at the sky as it now is. A restriction that came and went while all the provider's nodes
-// were away would so be in no timeline. A node that applies a new entry late therefore looks for the flights under
+// were away would so be in no timeline. A node that applies a new or moved entry late therefore looks for the flights under
 // it at once, in the ordered step. That look is brief, and a node that keeps up never takes it.
 
 import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -27,43 +28,88 @@ type pastFlags struct {
 
 func newPastFlags() pastFlags { return pastFlags{map[index.ID][]index.ID{}, map[index.ID]int{}} }
 
-// notePastFlags notes the flags that a new entry gives the provider's flights.
-func (s *Steps) notePastFlags(cause *index.Entry) {
+// mayChangeFlags reports whether a change brings or moves an entry that can flag a flight.
+func mayChangeFlags(c index.Change) bool {
+	if c.Old != nil && c.Old.Plan == c.New.Plan && c.Old.Priority == c.New.Priority {
+		return false
+	}
+	return news.MayFlag(c.Old) || news.MayFlag(c.New)
+}
+
+// notePastFlags notes the flags that the provider's flights gain and lose as cause replaces old, which may be nil.
+func (s *Steps) notePastFlags(old, cause *index.Entry) {
 	r := s.index.Glance(pastLook)
 	if cause.Kind == index.Hazard {
 		r = s.index.Glance(pastHazardLook)
 	}
-	under, _ := r.Overlapping(cause) // A look that runs out finds nothing.
-	for _, flight := range under {
-		if !records.IsFlightOf(s.provider, flight) {
-			continue
-		}
+	before := s.flightsUnder(r, old)
+	for _, flight := range s.flightsUnder(r, cause) {
 		standing, _ := r.Standing(flight)
 		if !slices.ContainsFunc(standing.Flags, func(flag *index.Entry) bool { return flag.ID == cause.ID }) {
 			continue
 		}
-		if cause.Kind == index.Hazard {
-			if s.past.hazards[flight.ID] == maxHazardSteps {
-				continue
-			}
-			s.past.hazards[flight.ID]++
+		if i := slices.Index(before, flight); i >= 0 { // Its flag stands.
+			before = slices.Delete(before, i, i+1)
+		} else {
+			s.raisePastFlag(flight, cause)
 		}
-		s.past.byCause[cause.ID] = append(s.past.byCause[cause.ID], flight.ID)
-		s.add(&heldStep{entry: flight, flag: cause})
 	}
+	for _, flight := range before {
+		if _, err := r.Standing(flight); err != nil { // The look has run out, so the flag may stand.
+			return
+		}
+		s.past.forget(cause, flight.ID)
+		s.add(&heldStep{entry: flight, flag: cause, lifted: cause.Cursor})
+	}
+}
+
+// flightsUnder returns the provider's flights that a version of an entry may flag. A look that runs out finds none.
+func (s *Steps) flightsUnder(r *index.Reader, cause *index.Entry) []*index.Entry {
+	if !news.MayFlag(cause) {
+		return nil
+	}
+	under, _ := r.Overlapping(cause)
+	return slices.DeleteFunc(under, func(e *index.Entry) bool {
+		return !records.IsFlightOf(s.provider, e) || cause.Kind == index.Reservation && e.Priority > cause.Priority
+	})
+}
+
+func (s *Steps) raisePastFlag(flight, cause *index.Entry) {
+	s.past.forget(cause, flight.ID) // The tracker may have seen it lifted.
+	if cause.Kind == index.Hazard {
+		if s.past.hazards[flight.ID] == maxHazardSteps {
+			return
+		}
+		s.past.hazards[flight.ID]++
+	}
+	s.past.byCause[cause.ID] = append(s.past.byCause[cause.ID], flight.ID)
+	s.add(&heldStep{entry: flight, flag: cause})
 }
 
 // liftPastFlags notes that a cause has left the sky at a cursor, so that a timeline shows its return.
 func (s *Steps) liftPastFlags(cause *index.Entry, cursor uint64) {
-	for _, id := range s.past.byCause[cause.ID] {
-		if cause.Kind == index.Hazard {
-			if s.past.hazards[id]--; s.past.hazards[id] == 0 {
-				delete(s.past.hazards, id)
-			}
-		}
+	for _, id := range slices.Clone(s.past.byCause[cause.ID]) {
+		s.past.forget(cause, id)
 		if flight := s.index.Get(id); flight != nil && !flight.State.Closed() {
 			s.add(&heldStep{entry: flight, flag: cause, lifted: cursor})
 		}
 	}
-	delete(s.past.byCause, cause.ID)
+}
+
+// forget drops a flight's flag, if it is held.
+func (p pastFlags) forget(cause *index.Entry, flight index.ID) {
+	flights := p.byCause[cause.ID]
+	i := slices.Index(flights, flight)
+	if i < 0 {
+		return
+	}
+	if p.byCause[cause.ID] = slices.Delete(flights, i, i+1); len(flights) == 1 {
+		delete(p.byCause, cause.ID)
+	}
+	if cause.Kind != index.Hazard {
+		return
+	}
+	if p.hazards[flight]--; p.hazards[flight] == 0 {
+		delete(p.hazards, flight)
+	}
 }

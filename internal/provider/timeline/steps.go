@@ -163,8 +163,8 @@ func (s *Steps) Changed(c index.Change) {
 	switch {
 	case c.New == nil:
 		s.liftPastFlags(c.Old, c.Cursor)
-	case c.Old == nil && news.MayFlag(e) && s.now() > max(at, atLatest)+foundLate:
-		s.notePastFlags(e)
+	case mayChangeFlags(c) && s.now() > max(at, atLatest)+foundLate:
+		s.notePastFlags(c.Old, e)
 	}
 }
 
