@@ -18,7 +18,7 @@ func (n *node) serveStandard(routes *api.Server, metrics prometheus.Registerer) 
 	n.background(f3548.New(f3548.Config{
 		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Registry: n.registry, Log: n.indexLog,
 		Proposer: n.provider.Proposer(), Subjects: n.provider.Usage, Undos: n.indexLog.Undos, SavedKeys: n.path("standard-keys"),
-		Network: n.mesh.Network(mesh.Standard), Notifies: f3548.Leads(n.bookLog), Tokens: tokens, Now: n.now, Metrics: metrics, Logger: n.log,
+		Network: n.mesh.Network(mesh.Standard), Notifies: f3548.Leads(n.bookLog), Book: n.book, Tokens: tokens, Now: n.now, Metrics: metrics, Logger: n.log,
 	}, routes).Run)
 	return nil
 }

@@ -170,3 +170,13 @@ func TestASubscriptionThatIsUpdatedWithNoStartBeginsNow(t *testing.T) {
 		require.Equal(r, gated, updated.Get("time_start.value").Time().Before(r.start))
 	})
 }
+
+func TestTomorrowsSubscriptionCanBeUpdatedWithNoTimes(t *testing.T) {
+	atBothVersions(t, func(r *rig, _ bool) {
+		one, _ := twoRivals(r)
+		var extents object
+		require.NoError(r, json.Unmarshal(r.volume(spot{}), &extents))
+		tomorrow := r.watch(spot{minute: 26 * 60}, ussURL)
+		one.write(200, one.subscribe(tomorrow).next, with(tomorrow, "extents", object{"volume": extents["volume"]}))
+	})
+}

@@ -16,36 +16,24 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// A URL's posts go in order, so the later one shows that the earlier will never come.
-func TestKnownIssueAChangeBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
+func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
 	r, uss := newSubscriber(t)
 	close(uss.next)
-	alpha := r.nodes["alpha"]
-	r.client("alpha", "one", allScopes).subscribe(r.watch(spot{}, uss.url))
-	alpha.offDuty.Store(true)
-	require.Eventually(t, func() bool { return !alpha.machine.HasListener() }, time.Minute, time.Millisecond)
-	missed := r.reserve(spot{}, 0).Entry.ID
-	alpha.offDuty.Store(false)
-	r.awaitNotifiers()
-	r.reserve(spot{floorM: 50}, 0)
-	known.Issue(t, uss.post(t).Get("operational_intent_id").String() == missed.String(), "a subscriber was never told of a reservation")
-}
-
-func TestKnownIssueAnIntentsOverstayIsPostedToNobody(t *testing.T) {
-	r, uss := newSubscriber(t)
-	close(uss.next)
+	r.nodes["alpha"].book.gated.Store(true)
 	one, two := twoRivals(r)
-	planned := r.geo(spot{})
-	f := two.fly(r.intent(spot{}))
-	one.subscribe(r.watch(spot{minute: 10.5}, uss.url))
-	r.setClock(time.UnixMicro(planned.End).Add(time.Minute))
-	require.Equal(t, index.Refused, r.reserve(spot{minute: 11}, 0).Outcome, "the overstay holds the watched sky")
-	require.Equal(t, index.Created, r.reserve(spot{minute: 11, floorM: 500}, 0).Outcome)
-	known.Issue(t, uss.post(t).Get("operational_intent_id").String() == f.id, "a subscriber was told of a later reservation, and not of the overstay")
+	one.subscribe(r.watch(spot{}, uss.url))
+	f := two.create(r.intent(spot{}))
+	id, _ := index.ParseID(f.id)
+	r.betweenNotifiers(func() {
+		require.NoError(t, r.nodes["bravo"].server.Cancel(attempts.AsDuty(t.Context()), id, f.token()))
+	})
+	r.awaitProgress(0)
+	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")
 }
 
 func TestKnownIssuePlainOverlapClearsAnIntentOntoANativeDrone(t *testing.T) {

@@ -164,7 +164,7 @@ func (l *learner) fetch(ctx context.Context, r *registry.Reference) (uint32, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusUnauthorized {
-		l.usses.dropTokens(request.URL.Hostname())
+		l.usses.doubtTokens(request.URL.Hostname())
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxDetailsBytes))
 	if err != nil {

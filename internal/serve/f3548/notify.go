@@ -2,17 +2,18 @@ package f3548
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/base/outbound"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/serve/api"
@@ -27,7 +28,7 @@ const (
 	// A post keeps its turn until it is answered, or for postTurn if its host is slower.
 	// That covers the transport's work, which other goroutines do.
 	postTurn = time.Millisecond
-	// staleAfter is the age at which a notification is dropped.
+	// staleAfter is the age at which a notification loses its place in the queue, and is owed.
 	staleAfter = 30 * time.Second
 	// A notification is tried maxPosts times, postPause apart.
 	maxPosts, postPause = 3, 500 * time.Millisecond
@@ -38,7 +39,7 @@ const (
 )
 
 // notifier tells this provider's standard subscribers of native changes, as their
-// USS would. A subscriber learns of a dropped notification from the gap in its index.
+// USS would. What cannot be sent in its turn is owed (notify_owed.go), even by the next node (notify_progress.go).
 type notifier struct {
 	*Server
 	outcomes
@@ -53,13 +54,20 @@ type outbox struct {
 	to      string
 	room    *mailroom
 	letters chan *letter
+
+	// mu guards the rest. unsent counts letters, with the one that is being sent. None has a cursor below firstUnsent.
+	unsent      int
+	firstUnsent uint64
+	// owed has the letters of arrears by their reference.
+	owed    map[index.ID]*letter
+	arrears list.List
 }
 
 // mailroom is what waits to be sent to one manager, so that no other's is held up or dropped for it.
 type mailroom struct {
-	manager       string
-	outboxes      int
-	queuedNotices atomic.Int64
+	manager                    string
+	outboxes                   int
+	queuedNotices, owedNotices int64
 }
 
 // letter is one change, for the subscriptions at one URL.
@@ -67,6 +75,7 @@ type letter struct {
 	news    registry.News
 	notices []tally.Notice
 	written time.Time
+	place   *list.Element // in arrears, while it is owed
 }
 
 func (l *letter) weight() int64 { return int64(letterNotices + len(l.notices)) }
@@ -85,28 +94,43 @@ func (n *notifier) run(ctx context.Context) {
 	}
 }
 
-// serveDuty notifies for as long as this node is the one to. It then drops what it has not
-// sent, which could otherwise arrive after its successor's newer news.
+// serveDuty notifies for as long as this node is the one to. It then leaves what it has not
+// sent to its successor, since that could otherwise arrive after the successor's newer news.
 func (n *notifier) serveDuty(ctx context.Context) {
 	ctx, resign := context.WithCancel(ctx)
 	var parts sync.WaitGroup
-	news := make(chan registry.News, maxNews)
-	parts.Go(func() { n.listen(ctx, news) })
+	s := &spell{news: make(chan registry.News, maxNews), resumed: make(chan struct{}, 1)}
+	s.skip()
+	parts.Go(func() { n.listen(ctx, s) })
+	parts.Go(func() { n.saveProgress(ctx, s) })
 	parts.Go(func() {
 		for ctx.Err() == nil && n.Notifies() {
 			attempts.Pause(ctx, cadence.Near(dutyInterval))
 		}
 		resign()
 	})
+	catchUp := func() {
+		n.catchUp(s, func(news registry.News, notices []tally.Notice) { n.sort(ctx, news, notices, (*outbox).owe, &parts) })
+	}
+	take := func(news registry.News) {
+		follows := !s.skipped.Load()
+		n.sort(ctx, news, news.Audience.Notices(), (*outbox).enqueue, &parts)
+		if follows {
+			s.sorted.Store(&progress{All: news.Cursor})
+		}
+	}
 	for {
 		select {
 		case <-ctx.Done():
 			parts.Wait()
 			return
-		case first := <-news:
-			n.sort(ctx, first, &parts)
-			for range len(news) {
-				n.sort(ctx, <-news, &parts)
+		case <-s.resumed:
+			catchUp()
+		case first := <-s.news:
+			catchUp()
+			take(first)
+			for range len(s.news) {
+				take(<-s.news)
 			}
 			time.Sleep(newsPause)
 		}
@@ -115,18 +139,21 @@ func (n *notifier) serveDuty(ctx context.Context) {
 
 // listen passes on the registry's news until ctx ends. It begins behind a barrier, since what a node
 // replays is no news, and goes on whether or not the pool has a leader.
-func (n *notifier) listen(ctx context.Context, news chan<- registry.News) {
+func (n *notifier) listen(ctx context.Context, s *spell) {
 	defer n.Registry.Listen(nil)
 	hear := func(one registry.News) { // It runs while the log is being applied, so it never waits.
 		if one.Interrupted {
+			s.skip()
 			if n.Registry.HasSubscriptions(n.Provider) {
 				n.count("missed")
 			}
 			return
 		}
+		s.heardFrom.CompareAndSwap(unknownCursor, one.Cursor)
 		select {
-		case news <- one:
+		case s.news <- one:
 		default:
+			s.skip()
 			n.count("overflowed")
 		}
 	}
@@ -134,34 +161,45 @@ func (n *notifier) listen(ctx context.Context, news chan<- registry.News) {
 		if !n.Registry.HasListener() && n.Log.Barrier(ctx) == nil {
 			n.Registry.Listen(hear)
 		}
+		if s.skipped.Load() && len(s.resumed) == 0 {
+			s.resumed <- struct{}{}
+		}
 	}
 }
 
-func (n *notifier) sort(ctx context.Context, news registry.News, senders *sync.WaitGroup) {
-	for _, notices := range byURL(news.Audience.Notices()) {
+// sort writes a letter to each URL, and puts it in that URL's outbox.
+func (n *notifier) sort(ctx context.Context, news registry.News, all []tally.Notice, put func(*outbox, *letter) bool, senders *sync.WaitGroup) {
+	news.Audience = nil // A letter that is owed must not keep other URLs' notices in memory.
+	for _, notices := range byURL(all) {
 		if !n.usses.listed(notices[0].URL) {
 			n.count("host_not_listed")
-		} else if !n.enqueue(ctx, &letter{news, notices, time.Now()}, senders) {
+			continue
+		}
+		n.mu.Lock()
+		box := n.outboxes[notices[0].URL]
+		if box == nil {
+			if box = n.open(notices); box != nil {
+				senders.Go(func() { n.drain(ctx, box) })
+			}
+		}
+		if box == nil || !put(box, &letter{news: news, notices: notices, written: time.Now()}) {
 			n.count("overflowed")
 		}
+		n.mu.Unlock()
 	}
 }
 
-func (n *notifier) enqueue(ctx context.Context, l *letter, senders *sync.WaitGroup) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	box := n.outboxes[l.notices[0].URL]
-	if box == nil {
-		if box = n.open(l.notices); box == nil {
-			return false
-		}
-		senders.Go(func() { n.drain(ctx, box) })
-	}
+// enqueue needs mu.
+func (box *outbox) enqueue(l *letter) (kept bool) {
 	// Slow URLs must not shut out one that keeps up.
-	if waiting := len(box.letters); waiting == maxQueued || waiting > 0 && box.room.queuedNotices.Load() > maxQueuedNotices {
-		return false
+	if waiting := len(box.letters); waiting == maxQueued || waiting > 0 && box.room.queuedNotices > maxQueuedNotices {
+		return box.owe(l)
 	}
-	box.room.queuedNotices.Add(l.weight())
+	if box.unsent == 0 {
+		box.firstUnsent = l.news.Cursor
+	}
+	box.unsent++
+	box.room.queuedNotices += l.weight()
 	box.letters <- l
 	return true
 }
@@ -175,7 +213,7 @@ func (n *notifier) open(notices []tally.Notice) *outbox {
 		}
 		room := cmp.Or(n.managers[manager], &mailroom{manager: manager})
 		if room.outboxes < maxOutboxes {
-			box := &outbox{notice.URL, room, make(chan *letter, maxQueued)}
+			box := &outbox{to: notice.URL, room: room, letters: make(chan *letter, maxQueued), owed: map[index.ID]*letter{}}
 			room.outboxes++
 			n.managers[manager], n.outboxes[box.to] = room, box
 			return box
@@ -184,28 +222,60 @@ func (n *notifier) open(notices []tally.Notice) *outbox {
 	return nil
 }
 
-// drain sends one URL's letters in order, until it has had none for a while. Once ctx has ended they are all stale.
+// drain sends one URL's letters in order, and those that it is owed in between, until it has had none for a while. Once ctx has ended they are all stale.
 func (n *notifier) drain(ctx context.Context, box *outbox) {
-	for known := new(noticeCache); ; {
+	known, pause := new(noticeCache), postPause
+	due := time.NewTimer(0)
+	defer due.Stop()
+	for idleSince := time.Now(); ; {
 		select {
 		case l := <-box.letters:
-			n.count(n.deliver(ctx, box, l, known))
-			box.room.queuedNotices.Add(-l.weight())
+			n.sent(box, l, n.deliver(ctx, box, l, known, maxPosts))
+			idleSince = time.Now()
 			continue
 		case <-ctx.Done():
-		case <-time.After(time.Second):
+		case <-due.C:
+			switch failed := n.repay(ctx, box, known); {
+			case failed:
+				pause = min(max(2*pause, postPause), maxLossPause)
+			case len(box.letters) > 0: // More may be owed.
+				pause = newsPause
+			default:
+				pause = postPause
+			}
+			due.Reset(pause)
+			if time.Since(idleSince) < time.Second {
+				continue
+			}
 		}
-		if n.retire(box) {
+		if n.retire(box, ctx.Err() != nil) {
 			return
 		}
 	}
 }
 
-func (n *notifier) retire(box *outbox) bool {
+// sent follows a letter's turn.
+func (n *notifier) sent(box *outbox, l *letter, outcome string) {
+	n.count(outcome)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(box.letters) > 0 {
+	box.unsent, box.firstUnsent = box.unsent-1, l.news.Cursor
+	box.room.queuedNotices -= l.weight()
+	if isSettled(outcome) {
+		box.settle(l)
+	} else if !box.owe(l) {
+		n.count("overflowed")
+	}
+}
+
+func (n *notifier) retire(box *outbox, offDuty bool) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(box.letters) > 0 || len(box.owed) > 0 && !offDuty {
 		return false
+	}
+	for _, l := range box.owed {
+		box.room.owedNotices -= l.weight()
 	}
 	delete(n.outboxes, box.to)
 	box.room.outboxes--
@@ -216,14 +286,14 @@ func (n *notifier) retire(box *outbox) bool {
 }
 
 // deliver posts one letter, with retries, and returns the outcome to count.
-func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *noticeCache) string {
+func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *noticeCache, tries int) string {
 	r := l.news.Reference()
 	k := kindOf(r)
 	render := func(body []byte) []byte {
 		return append(known.appendNotices(n.appendNews(body, r, l.news.Gone), l.notices), '}')
 	}
 	to, _ := url.JoinPath(box.to, "uss/v1", k.name+"s") // sort has parsed it.
-	for try := range maxPosts {
+	for try := range tries {
 		ticket := n.usses.awaitTurn(ctx, box.room.manager, l.written.Add(staleAfter))
 		if ticket == nil {
 			return "stale"
@@ -239,11 +309,13 @@ func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *n
 		switch {
 		case err == nil && status < http.StatusMultipleChoices:
 			return "delivered"
-		case status == http.StatusUnauthorized && try < maxPosts-1: // The next try has a new token.
+		case status == http.StatusUnauthorized: // The next try has a new token.
 		case err == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
 			return "refused"
 		}
-		attempts.Pause(ctx, postPause)
+		if try < tries-1 {
+			attempts.Pause(ctx, postPause)
+		}
 	}
 	return "failed"
 }
@@ -269,7 +341,7 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, render f
 	request.GetBody = func() (io.ReadCloser, error) { return newBody(render), nil }
 	status, err = outbound.Send(n.usses.client, request)
 	if status == http.StatusUnauthorized {
-		n.usses.dropTokens(request.URL.Hostname())
+		n.usses.doubtTokens(request.URL.Hostname())
 	}
 	return status, err
 }

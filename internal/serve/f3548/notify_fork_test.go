@@ -20,6 +20,15 @@ func TestAnUndoneBranchLeavesAGapInNotifications(t *testing.T) {
 
 // branch returns a function that puts every node where the log now stands.
 func (r *rig) branch() (back func()) {
+	restore := r.saved()
+	return func() {
+		restore()
+		r.awaitNotifiers()
+	}
+}
+
+// saved is branch, with no wait for the notifiers.
+func (r *rig) saved() (restore func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m := r.nodes["alpha"].machine
@@ -34,7 +43,6 @@ func (r *rig) branch() (back func()) {
 			require.NoError(r, n.machine.Restore(bytes.NewReader(saved.Bytes()), hash))
 		}
 		r.mu.Unlock()
-		r.awaitNotifiers()
 	}
 }
 

@@ -20,12 +20,13 @@ func TestSubscribersAreToldWhenAnOverdueIntentGoes(t *testing.T) {
 		f = one.write(200, one.create(r.intent(spot{})).next, r.intentIn("Activated", planned))
 		watching = one.subscribe(r.watch(spot{minute: 10.5}, uss.url))
 		r.setClock(time.UnixMicro(planned.End).Add(time.Minute))
+		require.Equal(t, f.id, uss.post(t).Get("operational_intent.reference.id").String(), "its overstay")
 		return r, uss, watching, f
 	}
 	t.Run("by its manager", func(t *testing.T) {
 		r, _, watching, f := overdue(t)
 		one, _ := twoRivals(r)
-		require.Contains(t, filed{answer: one.call(200, http.MethodDelete, f.next, nil)}.notified(), watching.id+"=1")
+		require.Contains(t, filed{answer: one.call(200, http.MethodDelete, f.next, nil)}.notified(), watching.id+"=2")
 	})
 	t.Run("by its provider", func(t *testing.T) {
 		r, uss, _, f := overdue(t)

@@ -94,6 +94,7 @@ type testNode struct {
 	machine  *registry.Machine
 	api      *api.Server
 	server   *Server
+	book     testBook
 	onStream func(string, net.Conn)
 	cut      bool
 	// dialing, if set, runs before each dial.
@@ -141,7 +142,7 @@ func newRigWith(t *testing.T, tokens map[string]token.Source, edits ...func(*cha
 		frozen := func() time.Time { return time.UnixMicro(x.Present()) } // Only setClock moves this pool's time.
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return !n.offDuty.Load() },
-			Undos:  n.Undos,
+			Undos: n.Undos, Book: &n.book,
 			Tokens: cmp.Or[token.Source](tokens[id], issuerKeys()[id].Signer), Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
 		}, n.api)
 		n.server = s

@@ -57,6 +57,8 @@ type Config struct {
 	Network replica.Network
 	// Notifies reports whether this is the one node of its provider that sends notifications.
 	Notifies func() bool
+	// Book keeps how far notifications have come, for the next node that sends them.
+	Book Book
 	// Undos is that of the index's replica.
 	Undos func() int
 	// SavedKeys, if set, begins the paths of the files that keep issuers' published keys through a restart.

@@ -98,11 +98,12 @@ func (u *usses) learnSubject(ctx context.Context) {
 	}
 }
 
-// dropTokens follows a 401 from a host. The authorisation server may have replaced its key, so the next call gets a new token.
-func (u *usses) dropTokens(host string) {
+// doubtTokens follows a 401 from a host. The authorisation server may have replaced its key, so the next call asks for a new token.
+// The old ones are kept, since that server may be down, and another USS on the host may still take them.
+func (u *usses) doubtTokens(host string) {
 	for _, wanted := range u.tokens.Keys() {
-		if wanted.Audience == host {
-			u.tokens.Remove(wanted)
+		if held, found := u.tokens.Peek(wanted); found && wanted.Audience == host {
+			u.tokens.Add(wanted, heldToken{text: held.text, expires: held.expires})
 		}
 	}
 }

@@ -57,6 +57,8 @@ func TestATokenServesOutItsLifeWhileItCannotBeRenewed(t *testing.T) {
 	}
 	require.Equal(t, "1", tokenAt(10*time.Minute))
 	source.down.Store(true)
+	r.nodes["alpha"].server.usses.doubtTokens("")
+	require.Equal(t, "1", tokenAt(20*time.Minute), "one USS has refused it, and its neighbour may not")
 	require.Equal(t, "1", tokenAt(55*time.Minute))
 	require.Empty(t, tokenAt(80*time.Minute))
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
@@ -38,6 +39,8 @@ type Machine struct {
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
 	replaced replaced
+	// cursor is that of the index's latest change. Only the ordered step uses it.
+	cursor uint64
 
 	raceWatcher atomic.Pointer[func(Race)]
 }
@@ -49,14 +52,29 @@ type News struct {
 	Gone bool
 	// Interrupted says, in place of a change, that the whole state was replaced. The listener hears no more.
 	Interrupted bool
-	Audience    *tally.Audience
+	// Cursor is that of the change.
+	Cursor   uint64
+	Audience *tally.Audience
 	// One of these is set. An entry is made into a reference later, outside the ordered step.
 	reference *Reference
 	entry     *index.Entry
+	// overstay is the sky that the index keeps for the reference, or nil.
+	overstay *geo.Plan
+}
+
+// ID is that of the reference.
+func (n *News) ID() index.ID {
+	if n.reference != nil {
+		return n.reference.ID
+	}
+	return n.entry.ID
 }
 
 // Reference returns what the change made, or what went.
 func (n *News) Reference() *Reference {
+	if n.overstay != nil {
+		return n.reference.with(n.overstay)
+	}
 	if n.reference != nil {
 		return n.reference
 	}
@@ -310,7 +328,10 @@ func (o observer) Changed(change index.Change) {
 	}
 	o.trail.touch(e.ID)
 	o.trail.touch(e.Flight)
+	o.cursor = change.Cursor
 	switch old := change.Old; {
+	case isOverstay(e) && e.Granted == change.Cursor:
+		o.tellOfOverstay(s, e)
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {
 			if r.extent.end > o.index.Now() && o.PoolVersion() >= 5 { // It has not run out: its provider's sky has been freed.
@@ -333,6 +354,6 @@ func (m *Machine) listen(news *News) func(News) {
 	if listener == nil {
 		return func(News) {}
 	}
-	news.Audience = &tally.Audience{Provider: m.provider}
+	news.Cursor, news.Audience = m.cursor, &tally.Audience{Provider: m.provider}
 	return *listener
 }

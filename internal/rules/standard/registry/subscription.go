@@ -172,7 +172,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 		}
 		x, now := extentOf(area), c.machine.index.Now()
 		if c.version() < 5 {
-			x.keepStartVersion4(old)
+			x.keepTimesVersion4(old)
 		}
 		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), c.latest()+lateness)); refusal != nil {
 			return refusal
@@ -196,8 +196,8 @@ func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 	}
 	if x.end == geo.Forever {
 		x.end = x.start + maxSubscriptionLife
-		if old != nil {
-			x.end = old.Extent.End
+		if old != nil && old.Extent.End > max(x.start, now) { // An update keeps its end, as far as that is allowed.
+			x.end = min(x.end, old.Extent.End)
 		}
 	}
 	switch {

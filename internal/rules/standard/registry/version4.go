@@ -21,8 +21,11 @@ func (f *filing) admitVersion4(s *state, old *Reference) (was, sub *Subscription
 	return was, sub, cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, wide))
 }
 
-// keepStartVersion4 gives an update with no start that of the subscription, which may be nil.
-func (x *extent) keepStartVersion4(old *Subscription) {
+// keepTimesVersion4 gives an update with no start or no end that of the subscription, which may be nil.
+func (x *extent) keepTimesVersion4(old *Subscription) {
+	if x.end == geo.Forever && old != nil {
+		x.end = old.Extent.End
+	}
 	if x.start == geo.Always && old != nil {
 		x.start = old.Extent.Start
 	}

@@ -1,0 +1,101 @@
+package f3548
+
+// A USS is down for a minute, and a drone strays meanwhile. If that letter were dropped, the USS would see the gap in its
+// index only with the next one, which may never come. So a letter that cannot be sent in its turn stays owed.
+// A URL is owed one letter for each reference, which says what stands when it is sent.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/standard/tally"
+)
+
+// owe keeps a letter for later, unless its manager has no room left. It needs mu.
+func (box *outbox) owe(l *letter) (kept bool) {
+	id := l.news.ID()
+	if old := box.owed[id]; old != nil && old.news.Cursor >= l.news.Cursor {
+		return true
+	}
+	box.settle(l)
+	if len(box.owed) > 0 && box.room.owedNotices > maxQueuedNotices {
+		return false
+	}
+	l.place = box.arrears.PushBack(l)
+	box.owed[id] = l
+	box.room.owedNotices += l.weight()
+	return true
+}
+
+// settle forgets what is owed of a letter's reference, unless that is newer. It needs mu.
+func (box *outbox) settle(l *letter) {
+	id := l.news.ID()
+	if old := box.owed[id]; old != nil && old.news.Cursor <= l.news.Cursor {
+		delete(box.owed, id)
+		box.arrears.Remove(old.place)
+		box.room.owedNotices -= old.weight()
+	}
+}
+
+// repay sends owed letters until one fails or fresh news waits.
+func (n *notifier) repay(ctx context.Context, box *outbox, known *noticeCache) (failed bool) {
+	undos, fresh := n.Undos(), false
+	for len(box.letters) == 0 {
+		l := n.nextOwed(box)
+		if l == nil {
+			break
+		}
+		if fresh = fresh || n.freshen(ctx); !fresh {
+			return true
+		}
+		again := &letter{news: n.Registry.Standing(l.news), notices: n.stillSubscribed(l.notices), written: time.Now()}
+		if n.Undos() != undos || !n.Registry.HasListener() { // A registry that is being rebuilt lacks sound references.
+			return true
+		}
+		if !n.isMoot(again) {
+			outcome := n.deliver(ctx, box, again, known, 1)
+			n.count(outcome)
+			if !isSettled(outcome) {
+				return true
+			}
+		}
+		n.mu.Lock()
+		box.settle(l)
+		n.mu.Unlock()
+	}
+	return false
+}
+
+func isSettled(outcome string) bool { return outcome == "delivered" || outcome == "refused" }
+
+// nextOwed goes round, so that a letter which its USS can never take holds up no other.
+func (n *notifier) nextOwed(box *outbox) *letter {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	first := box.arrears.Front()
+	if first == nil {
+		return nil
+	}
+	box.arrears.MoveToBack(first)
+	return first.Value.(*letter)
+}
+
+func (n *notifier) freshen(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	return n.Log.Barrier(ctx) == nil
+}
+
+func (n *notifier) stillSubscribed(notices []tally.Notice) []tally.Notice {
+	return slices.DeleteFunc(slices.Clone(notices), func(notice tally.Notice) bool {
+		sub := n.Registry.Subscription(notice.ID)
+		return sub == nil || sub.Url != notice.URL
+	})
+}
+
+func (n *notifier) isMoot(l *letter) bool {
+	_, end := l.news.Reference().Span()
+	isOver := l.news.Gone && end <= n.Registry.Index().Now()
+	return isOver || len(l.notices) == 0 || !n.usses.listed(l.notices[0].URL)
+}
