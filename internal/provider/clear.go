@@ -237,7 +237,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 			return nil, err
 		}
 		if a.replaces {
-			a.commit.Drone = a.p.positions.trapped(ctx, a.p.index, a.commit.ID)
+			a.commit.Sent, a.commit.Drone = a.p.clock().UnixMicro(), a.p.positions.trapped(ctx, a.p.index, a.commit.ID)
 		}
 		if a.takeKey(ctx, last); ctx.Err() != nil {
 			return nil, ErrTooLong

@@ -54,7 +54,7 @@ func (p *Provider) giveBack(ctx context.Context, e *index.Entry, at Position, ma
 		if unknown != nil || isUndone(telling.told, e) {
 			return nil
 		}
-		cuts := p.keepLegsBegun(e, cutsAt(e.Plan, at, marginUS))
+		cuts := p.keepLegsBegun(e, cutsByEitherClock(e.Plan, at, p.now(), marginUS))
 		if !slices.ContainsFunc(cuts, func(c index.Cut) bool { return c.Later+c.Sooner >= worthGivingBack }) {
 			return nil
 		}
@@ -81,6 +81,21 @@ func (p *Provider) keepLegsBegun(e *index.Entry, cuts []index.Cut) []index.Cut {
 		}
 	}
 	return cuts
+}
+
+// cutsByEitherClock is cutsAt for a report whose date may be wrong. A drone whose clock is 20 s slow seems 20 s early,
+// and would give back time that it needs. A report that is only late looks the same, so it gives back what both readings allow.
+func cutsByEitherClock(plan *geo.Plan, at Position, now, marginUS int64) []index.Cut {
+	cuts := cutsAt(plan, at, marginUS)
+	if cuts == nil || max(now-at.Time, at.Time-now) <= index.ClockLead {
+		return cuts
+	}
+	at.Time = now
+	byPool := cutsAt(plan, at, marginUS)
+	for i, cut := range byPool {
+		byPool[i] = index.Cut{Later: min(cut.Later, cuts[i].Later), Sooner: min(cut.Sooner, cuts[i].Sooner)}
+	}
+	return byPool
 }
 
 // cutsAt returns nil if the position is outside the plan, or the volumes are not in order.

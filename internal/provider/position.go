@@ -151,7 +151,7 @@ type positionMessage struct {
 	Format uint8
 	ID     index.ID
 	Report Position
-	// Proof is zero unless the sender is neither owner nor custodian.
+	// Proof is needed if the sender is neither owner nor custodian.
 	Proof index.PassProof
 }
 

@@ -31,7 +31,7 @@ type Tracking struct {
 // report is a position, and what its sender may do with it.
 type report struct {
 	Position
-	// proof is needed unless this provider answers for the flight.
+	// proof is set if the index needs one.
 	proof index.PassProof
 	// cuts, if it is not nil, returns what the report gives back of a flight.
 	cuts func(*index.Entry) []index.Cut
@@ -101,7 +101,7 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 	if err != nil {
 		return Tracking{}, trailIfCancelled(ctx, p, id, r, err)
 	}
-	if answersFor(p.id, e) {
+	if !p.index.NeedsProof(p.id, e) {
 		t, err := p.track(ctx, e, r)
 		if refusal, _ := errors.AsType[*Error](err); refusal == nil || refusal.Code != notCustodianCode {
 			return t, err
@@ -150,7 +150,7 @@ func (p *Provider) trackAtOnce(ctx context.Context, e *index.Entry, r report) (_
 	if err := confirmCaller(ctx); err != nil {
 		return Tracking{}, true, err
 	}
-	if !answersFor(p.id, e) {
+	if p.index.NeedsProof(p.id, e) {
 		r.proof = index.ProvePass(r.pass, e.ID, p.id)
 	}
 	sight.Proof = r.proof

@@ -83,7 +83,7 @@ func (e *Entry) due() (at int64, ok bool) {
 	if e == nil || e.before4 || !e.isFlight() {
 		return 0, false
 	}
-	return e.until, e.State == Activated && e.Places.Newest() != nil
+	return e.until, e.isAwaited()
 }
 
 // timer is alarm for what is counted in run time: the lapse of a place, silence, and the time off nominal.
@@ -94,10 +94,13 @@ func (e *Entry) timer() (at int64, ok bool) {
 	at = geo.Forever
 	for _, p := range e.Places {
 		at = min(at, p.lapses)
+		if e.isFlight() && e.State == Activated {
+			at = min(at, p.nextLook())
+		}
 	}
 	switch {
 	case !e.isFlight():
-	case e.State == Activated && e.Places.Newest() != nil:
+	case e.isAwaited():
 		at = min(at, e.heard+LinkLife)
 	case e.State == Nonconforming && e.brief:
 		at = min(at, e.offSince+briefly)
@@ -148,6 +151,9 @@ func (s *state) ring(r row) {
 		e.Places = e.Places.without(func(p *Place) bool { return p.lapses <= s.runTime() })
 		s.swap(s.entries, r, &e, nil, s.cursor)
 	default:
+		if s.version() >= 5 && e.State == Activated {
+			s.lookOut(&e)
+		}
 		s.follow(r, &e, nil, byIndex)
 	}
 }

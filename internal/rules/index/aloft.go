@@ -118,17 +118,17 @@ func (e *Entry) WithoutPositions() *Entry {
 func surelyAfter(dated, word int64) bool { return dated > word+ReportLead+second }
 
 // isNews reports whether a report from the air is newer than all that the flight has heard.
-func (e *Entry) isNews(dated int64, course Course) bool {
+func (s *state) isNews(e *Entry, c *Sight) bool {
 	newest := e.Places.Newest()
 	switch {
 	case newest == nil:
 		return true
-	case dated < e.changedAt && course.Astray(): // It may have been inside the plan of its time.
+	case s.version() < 5 && e.mayHaveConformed4(c):
 		return false
-	case dated == newest.Dated:
-		return course > newest.Course
+	case c.Dated == newest.Dated:
+		return c.Course > newest.Course
 	}
-	return dated > newest.Dated
+	return c.Dated > newest.Dated
 }
 
 // recoversBy reports whether a newest report, from a plan that goes on until a time, makes the flight activated again. Declared volumes stop that too.
@@ -169,8 +169,8 @@ func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
 }
 
 // followLanding is follow after a report from the ground. Once that has freed every place, only a declaration keeps a hazard.
-func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
-	e.dropFalseJumps(r.entry, dated)
+func (s *state) followLanding(r row, e *Entry, c *Sight) *Entry {
+	e.dropFalseJumps(r.entry, c.Dated)
 	if len(e.Places) == 0 && len(r.entry.Places) > 0 && !e.declared {
 		if drawn := s.indexHazard(e.ID); drawn.entry != nil {
 			s.close(drawn, Ended)
@@ -180,10 +180,24 @@ func (s *state) followLanding(r row, e *Entry, dated int64) *Entry {
 		}
 	}
 	isDown := s.version() >= 5 && len(e.Places) == 0
-	if isDown && e.recoversOnGround(dated) && !s.hasDeclaredVolumes(e.ID) {
+	if isDown && e.recoversOnGround(c.Dated) && !s.hasDeclaredVolumes(e.ID) {
 		e = s.restated(e, Activated)
 	}
+	if isDown && c.Afield && r.entry.Places.Believed() != nil {
+		e.Places = s.placesAfield(c)
+	}
 	return s.follow(r, e, nil, byIndex)
+}
+
+// placesAfield is for a landing where none was planned. One `ground` from there may well be a glitch of a drone that
+// is still flying. So it keeps a small place, which any later report frees, and which raises no alarm.
+func (s *state) placesAfield(c *Sight) Places {
+	p := placeOver(c.around(nearRadiusM, nearHeightM))
+	if p == nil {
+		return nil
+	}
+	p.Fix, p.Dated, p.Through, p.seq, p.lapses = c.Fix, c.Dated, c.Dated, s.seq, s.runTime()+LinkLife
+	return Places{p}
 }
 
 // dropFalseJumps is for a landing. One that frees old's believed places bears them out, so the jumps between were false.
@@ -194,22 +208,21 @@ func (e *Entry) dropFalseJumps(old *Entry, dated int64) {
 }
 
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
-// out is the commit's, and may be nil.
-func (s *state) followNewPlan(r row, e *Entry, sh *shape, out *wayOut) *Entry {
+func (s *state) followNewPlan(r row, e *Entry, f *filing) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
-	if out != nil {
-		e.exits = out.exits()
+	if f.wayOut != nil {
+		e.exits = f.wayOut.exits()
 	}
 	e.Places, e.changedAt = old.Places.unbooked(), s.present()
 	if s.version() >= 5 {
-		e.Places, e.flown = old.Places.rebooked(old.Plan, e.Plan, s.present()), s.flownBefore(old)
+		e.Places, e.flown = old.Places.rebooked(old.Plan, e.Plan, s.present()), s.flownBefore(old, f.Sent)
 	}
 	_, e.until = Unbroken(e.Plan, s.soonestPossible())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
 	e.beginsAloft = old.underWay(s.present()) && !wasPad
 	e.Places = e.Places.edited(func(p *Place) { p.onPad = p.onPad && e.hasPad(p.Space) })
-	return s.follow(r, e, sh, byIndex)
+	return s.follow(r, e, f.granted, byIndex)
 }
 
 // follow puts e in force in place of r's entry, with the state and the drawn hazard that its places
@@ -227,7 +240,9 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 	e = s.escalated(old, e)
 	if e.State == Activated {
 		e.declared, e.sticks, e.declaredUntil, e.presumed = false, false, 0, nil
-		s.withdraw(s.hazards[e.ID])
+		if !e.keepsWarning(old) {
+			s.withdraw(s.hazards[e.ID])
+		}
 	} else if s.needsHazard(old, e, why) {
 		s.drawHazard(e, why.declares())
 	}
@@ -252,7 +267,7 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 // escalated returns e in the state that time has brought it to.
 func (s *state) escalated(old, e *Entry) *Entry {
 	run, newest := s.runTime(), e.Places.Newest()
-	if e.State == Activated && newest != nil && (s.soonestPossible() >= e.until || run >= e.heard+LinkLife) {
+	if e.isAwaited() && (s.soonestPossible() >= e.until || run >= e.heard+LinkLife) {
 		e = s.restated(e, Nonconforming)
 	}
 	if old.State == Activated && e.State != Activated {
@@ -268,6 +283,13 @@ func (s *state) escalated(old, e *Entry) *Entry {
 		e.brief = false
 	}
 	return e
+}
+
+// isAwaited reports whether an activated flight becomes nonconforming if its drone falls silent. A drone that is switched
+// off as it lands may leave a place which no report has freed. That goes on blocking, but the last word is `ground`, so there is no alarm.
+func (e *Entry) isAwaited() bool {
+	newest := e.Places.Newest()
+	return e.State == Activated && newest != nil && newest.Dated >= e.landing.dated
 }
 
 // hasStrayed tells a drone that has left its plan from one that has only fallen silent, perhaps in a brief excursion.

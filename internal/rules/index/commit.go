@@ -225,7 +225,7 @@ func (f *filing) apply(s *state) *Verdict {
 	switch {
 	case !e.isFlight() || !e.State.Flying():
 	case !s.before4.Load():
-		return v.about(s.followNewPlan(old, e, f.granted, f.wayOut))
+		return v.about(s.followNewPlan(old, e, f))
 	case !s.former.Load():
 		return v.about(s.replan(old, e, f.granted))
 	}

@@ -209,8 +209,10 @@ func TestFlyingDroneKeepsOnlyTheOverlapsItHas(t *testing.T) {
 	p.must(Done, "a", &Activate{ID: waiting.ID})
 }
 
-func TestStandardReferences(t *testing.T) {
-	p := newPool(t)
+func TestStandardReferences(t *testing.T) { aroundGate5(t, checkStandardReferences) }
+
+func checkStandardReferences(t *testing.T, gated bool, version func(*charter.Charter)) {
+	p := newPool(t, version)
 	put := func(name string, kind Kind, standard Standard, start int64) *Verdict {
 		c := flight(name, pad(start, start+hour))
 		c.Kind, c.Source, c.Standard = kind, FromStandard, &standard
@@ -224,8 +226,12 @@ func TestStandardReferences(t *testing.T) {
 	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Standard.PlainOverlap = true }))
 	require.Equal(t, Created, put("two", Reservation, plain, 0).Outcome)
 	require.Equal(t, Refused, put("declared", Reservation, Standard{}, 0).Outcome)
-	require.True(t, put("two", Reservation, plain, hour).Entry.Shared)
-	require.Len(t, p.Standing(p.Get(idOf("native"))).Flags, 1)
+	if over := put("two", Reservation, plain, hour); gated {
+		require.Equal(t, Refused, over.Outcome)
+	} else {
+		require.True(t, over.Entry.Shared)
+		require.Len(t, p.Standing(p.Get(idOf("native"))).Flags, 1)
+	}
 	require.NoError(t, p.Verify())
 	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Standard.PlainOverlap = false }))
 	require.Equal(t, Refused, put("two", Reservation, plain, hour).Outcome)

@@ -24,3 +24,6 @@ func (e *Entry) mayReportFrom4(at Fix) bool {
 	last := e.Places.Believed()
 	return last != nil && geo.DistanceM(last.Point(), at.Point()) <= HazardReachM
 }
+
+// mayHaveConformed4 reports whether a stray report may have been inside the plan of its time, which version 4 does not keep.
+func (e *Entry) mayHaveConformed4(c *Sight) bool { return c.Dated < e.changedAt && c.Course.Astray() }

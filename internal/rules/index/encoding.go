@@ -100,8 +100,11 @@ func (c *Commit) fields(k *codec) {
 	if !k.former && k.before4 {
 		number(k, &c.sighted)
 	}
-	if k.gated >= 5 && optional(k, &c.Drone) {
-		c.Drone.fields(k)
+	if k.gated >= 5 {
+		number(k, &c.Sent)
+		if optional(k, &c.Drone) {
+			c.Drone.fields(k)
+		}
 	}
 	if !k.former {
 		number(k, &c.Seal)

@@ -22,6 +22,7 @@ func (c *Learn) prepare(s *state, party string) step {
 	shapeOf := byPlan(s.get(c.ID), newShape)
 	return on(c.ID, func(s *state, r row) *Verdict {
 		rules, e := s.rules.Load(), *r.entry
+		isPlain := e.Plain && rules.charter.Standard.PlainOverlap && s.version() < 5
 		switch most := rules.members[party].MaxPriority; {
 		case e.Owner != party || !e.Undeclared || e.Kind != Reservation:
 			return notYours()
@@ -31,7 +32,7 @@ func (c *Learn) prepare(s *state, party string) step {
 			return &Verdict{Outcome: Repeated}
 		case c.Priority < 0 || c.Priority > most:
 			return because(Forbidden, "priority: the charter lets %s use 0 to %d", party, most)
-		case e.Shared && c.Priority >= int(e.Under) && (!e.Plain || !rules.charter.Standard.PlainOverlap):
+		case e.Shared && c.Priority >= int(e.Under) && !isPlain:
 			return because(WrongState, "it keeps an overlap with another reservation, whose priority it must stay below")
 		}
 		// It takes a new slot, because searches under way have judged it by its old priority.

@@ -77,13 +77,15 @@ func (ps Places) mayStrayAfter(dated int64) bool {
 
 // flownBefore returns the sky that a flight's plans have held for as long back as a report can be dated, or nil.
 // It is for the moment at which e's plan is replaced. If there is too much, the rest counts as outside the plan.
-func (s *state) flownBefore(e *Entry) *sketch {
+//
+// The present trails, so a report that was made just before the change may be dated after it. So the plan holds until the change was sent.
+func (s *state) flownBefore(e *Entry, sent int64) *sketch {
 	volumes := e.Plan.Volumes()
 	if e.flown != nil {
 		volumes = append(volumes, e.flown.Volumes()...)
 	}
 	var kept []geo.Volume
-	from, to, vertices := s.soonestPossible()-MaxReportAge-ClockLead, s.present(), 0
+	from, to, vertices := s.soonestPossible()-MaxReportAge-ClockLead, min(max(s.present(), sent), s.present()+MaxForesight), 0
 	for _, v := range volumes {
 		if v.End <= from || v.Start >= to {
 			continue

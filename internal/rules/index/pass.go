@@ -10,6 +10,18 @@ import (
 // So a pass is also the seed of a signing key. The index has that key's hash, and a provider that was
 // shown the pass signs its own name with it. No other provider can use that proof.
 
+// NeedsProof reports whether a provider must show that it has a flight's pass, to log a report.
+func (x *Index) NeedsProof(party string, e *Entry) bool { return x.state.Load().needsProof(party, e) }
+
+// A custodian that was taken at its word could land a rival's drone, and so free its place. It hears
+// of the drone only through the pass anyway. But a flight that an earlier release activated has no PassKey.
+func (s *state) needsProof(party string, e *Entry) bool {
+	if party == e.Custodian && (s.version() < 5 || e.PassKey == PassKey{}) {
+		return false
+	}
+	return party != e.Owner
+}
+
 // PassKey is the start of the SHA-256 of the public key that a pass is the seed of. The zero PassKey is no pass's.
 type PassKey [16]byte
 

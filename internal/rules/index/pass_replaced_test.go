@@ -35,7 +35,9 @@ func TestAReplacedPassAddsPlacesAndFreesNone(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, gated, decoded.AwaitsNewPass())
 
-		send(Done, "c", "new", 3700, true)
+		for range 2 { // It lands outside its plan.
+			send(Done, "c", "new", 3700, true)
+		}
 		require.Empty(t, p.Get(f.ID).Places)
 		send(Forbidden, "c", "old", 4500, false)
 		if gated {

@@ -38,6 +38,8 @@ const (
 
 	// A drone is no faster than this, in metres a second, and a fix no further from the truth than jumpSlackM.
 	fastestMS, jumpSlackM = 150, 1000
+	// outvoting is how many reports must bear a jump out before it is believed over a lone fix.
+	outvoting = 5
 	// paceSlack is how much sooner after its date one report may arrive than another.
 	paceSlack = 2 * second
 	// fixSteps is how many steps of a Fix make a degree.
@@ -123,7 +125,10 @@ type Place struct {
 	unvouched bool
 	// paced says that the place stands only for reports that are dated no later than datedBy.
 	paced bool
+	// agreed counts the reports before it that form one track with it, up to outvoting.
+	agreed int
 	leash
+	lookout
 }
 
 func (p *Place) fields(k *codec) {
@@ -143,7 +148,9 @@ func (p *Place) fields(k *codec) {
 		k.flag(&p.fringed)
 		k.flag(&p.unvouched)
 		k.flag(&p.paced)
+		number(k, &p.agreed)
 		p.leash.fields(k)
+		p.lookout.fields(k)
 	}
 	k.digested(&p.Space, &p.digest)
 }
@@ -186,6 +193,23 @@ func (p *Place) datedBy(run int64) int64 {
 		return p.Through
 	}
 	return min(p.Through, p.Dated+run-p.logged()+paceSlack)
+}
+
+// outvotes reports whether a jump is to be believed all the same. A receiver's first fix may be kilometres wrong, and every true
+// one after it is then a jump. So a track outweighs a place outside the plan that no other report has borne out. That place stays blocked.
+func (p *Place) outvotes(believed *Place) bool {
+	isLone := believed.paced && believed.agreed == 0 && believed.Course.Astray()
+	return isLone && p.agreed == outvoting
+}
+
+// agreeing returns the agreed of a report's place, from the places before it.
+func (ps Places) agreeing(c *Sight) (agreed int) {
+	for _, p := range ps {
+		if p.Dated < c.Dated && p.Reaches(c.Point(), float64(c.AltitudeM), c.Dated) {
+			agreed = max(agreed, min(p.agreed+1, outvoting))
+		}
+	}
+	return agreed
 }
 
 func (p *Place) doubtedBefore(dated int64) bool { return p.doubted && p.Through < dated }
@@ -232,7 +256,7 @@ func (ps Places) rebooked(old, next *geo.Plan, present int64) Places {
 		} else if p.fringed {
 			to--
 		}
-		p.since, p.due = geo.Always, geo.Forever
+		p.since, p.due, p.lookout = geo.Always, geo.Forever, lookout{}
 		for j := from; j < to; j++ {
 			kept := keptAs(space, j, next, present)
 			if kept == 0 || p.Course != inPlan {

@@ -186,6 +186,7 @@ func TestALandingFreesThePlaceAndTheHazard(t *testing.T) {
 	p.tick(26 * second)
 	require.True(t, p.report(f, 1200, 0, 26*second, true))
 	require.Equal(t, Activated, p.Get(f.ID).State)
+	p.report(f, 1200, 0, 27*second, true) // It is off its plan, so one report is not enough.
 	require.False(t, p.refusesAt(1200, 1000))
 	p.tick(10 * minute)
 	require.Empty(t, p.Hazards(f.ID), "a drone on the ground may be silent")

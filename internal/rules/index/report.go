@@ -57,6 +57,8 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 		own = VolumeAt(e.Plan, r.Point, r.AltitudeM, when)
 	}
 	switch {
+	case r.OnGround && s.version() >= 5 && e.landsAfield(r, when):
+		c.Afield, c.Fix = true, fixAt(r.Point, r.AltitudeM, 1)
 	case own != 0, r.OnGround:
 	case e.wasInPlan(r):
 		c.Course, c.Fix, c.Until = inPlan, fixAt(r.Point, r.AltitudeM, 1), e.until
@@ -82,6 +84,11 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	}
 	c.Stands = x.standing(e, left, r, c)
 	return c, c.Stands == 0 || len(left) < len(e.Places)
+}
+
+// landsAfield reports whether a drone that was in the air says `ground` outside its plan and its pads.
+func (e *Entry) landsAfield(r Report, when int64) bool {
+	return e.Places.Believed() != nil && e.PadAt(r.Point, r.AltitudeM) == 0 && VolumeAt(e.Plan, r.Point, r.AltitudeM, when) == 0
 }
 
 // isNewsFromGround reports whether a report from the ground must be logged although it frees no place.
@@ -161,7 +168,7 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 		isInTime := c.Dated <= p.datedBy(run) && p.lapses >= run+leastLife
 		return isInTime && p.holds(e.Plan, r) && s.places.has(p) // A landing may have cut it short, by an earlier run time, since e was read.
 	}
-	if !e.isNews(c.Dated, c.Course) {
+	if !s.isNews(e, c) {
 		if at := slices.IndexFunc(left, stands); at >= 0 {
 			return left[at].seq
 		}
@@ -173,6 +180,8 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 	case !stands(newest), newest.hasDrifted(r):
 		return 0
 	case c.Course.Astray():
+		return 0
+	case newest.Dated < e.landing.dated: // The drone has taken off again.
 		return 0
 	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownSoonest.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):
 		return 0

@@ -10,9 +10,9 @@ const maxClaims = 256
 // rivalry decides which entries block a reservation that overlaps them.
 type rivalry struct {
 	priority int
-	// plain is set for an Undeclared intent while the charter allows plain overlap. It may then
-	// overlap any reservation.
-	plain bool
+	// plain is set for an Undeclared intent while the charter allows plain overlap. It may then overlap
+	// other such intents. plainOverAll is set too before pool version 5, which let it overlap any reservation.
+	plain, plainOverAll bool
 	// booked is the plan in force. flying is the same, if the drone may be in the air.
 	booked, flying   *geo.Plan
 	flyingPriority   int
@@ -27,7 +27,7 @@ type rivalry struct {
 // set makes r that of a plan which replaces old, which may be nil. It reports whether
 // any answer of blocks may have changed.
 func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
-	next := rivalry{priority: priority, plain: plain, former: s.former.Load()}
+	next := rivalry{priority: priority, plain: plain, plainOverAll: plain && s.version() < 5, former: s.former.Load()}
 	if old != nil && old.Kind == Reservation && !old.State.Closed() && (!next.former || old.State.Flying()) {
 		next.booked = old.Plan
 	}
@@ -39,7 +39,8 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	} else {
 		next.underWay = old.mayHaveLeft(s.shownPresent.Load())
 	}
-	if r.priority == priority && r.plain == plain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
+	isAsPlain := r.plain == plain && r.plainOverAll == next.plainOverAll
+	if r.priority == priority && isAsPlain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
 		r.flyingUndeclared == next.flyingUndeclared && r.underWay == next.underWay && r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {
 		return false
 	}
@@ -55,8 +56,12 @@ func (r *rivalry) blocks(e *Entry) bool {
 		return false
 	case r.legacy != nil:
 		return r.blocksLegacy(e)
+	case e.Kind != Reservation:
+		return true
+	case r.plain && (e.Undeclared || r.plainOverAll):
+		return false
 	}
-	return e.Kind != Reservation || !r.plain && (e.Priority >= r.priority || e.Unranked())
+	return e.Priority >= r.priority || e.Unranked()
 }
 
 // mayKeep reports whether a survey must find out if a plan overlaps e, which blocks it, only

@@ -25,7 +25,7 @@ type Sight struct {
 	ID ID
 	// Token names the plan that the rest refers to. Under another, the verdict is Behind.
 	Token Token
-	// Proof is needed from a provider that is neither the flight's owner nor its custodian.
+	// Proof is needed from all but the flight's owner: see NeedsProof.
 	Proof PassProof
 	Fix
 	Dated, Through int64
@@ -35,6 +35,8 @@ type Sight struct {
 	Volumes []int
 	// OnPad says that they are a pad.
 	OnPad bool
+	// Afield says that a drone which was in the air reports from the ground, outside its plan and its pads.
+	Afield bool
 	// Blur is zero unless the place needs a fringe.
 	Blur Blur
 	// Until is when the plan next pauses or ends, for a report from inside it.
@@ -95,6 +97,7 @@ func (c *Sight) fields(k *codec) {
 	}
 	if k.gated >= 5 {
 		c.Blur.fields(k)
+		k.flag(&c.Afield)
 	}
 }
 
@@ -123,8 +126,8 @@ func (c *Sight) prepare(s *state, party string) step {
 		e.replacedKey = PassKey{}
 		switch {
 		case c.Course == noCourse:
-			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c.Dated)}
-		case c.isStoodFor(e):
+			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c)}
+		case c.isStoodFor(s, e):
 			return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byIndex)}
 		case space(r.entry) == nil, c.isInReplacedPlan() && s.version() < 5:
 			return misfit()
@@ -134,7 +137,7 @@ func (c *Sight) prepare(s *state, party string) step {
 			sh = shortened(r.entry)
 			c.giveBack(s, e, sh)
 		}
-		isNews := e.isNews(c.Dated, c.Course)
+		isNews := s.isNews(e, c)
 		if v := c.addPlace(s, r.entry, e, space(r.entry)); v != nil {
 			return v
 		}
@@ -177,6 +180,10 @@ func (c *Sight) addPlace(s *state, old, e *Entry, space *Place) *Verdict {
 	}
 	added := c.place(s, e, space)
 	added.leash = followed
+	if s.version() >= 5 {
+		added.agreed = old.Places.agreeing(c)
+		added.doubted = added.doubted && !added.outvotes(e.Places.Believed())
+	}
 	if e.Places = e.Places.with(added); e.Places == nil {
 		return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
 	}
@@ -196,6 +203,9 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 	// An owner passes on reports with a replaced pass. One that comes just after the new pass's first must not count as the owner's own.
 	if isWrong := v == nil && proved != (PassKey{}) && proved != e.PassKey; isWrong && e.PassKey != (PassKey{}) && s.version() >= 5 {
 		v = because(Forbidden, "the pass has been replaced")
+	}
+	if v == nil && proved == (PassKey{}) && s.needsProof(party, e) {
+		v = because(Forbidden, "a custodian's report needs the flight's pass")
 	}
 	if v != nil {
 		return v
@@ -233,12 +243,12 @@ func (c *Sight) jumpsFrom(ps Places) bool {
 }
 
 // isStoodFor reports whether the place that the sender found is still there, and no report that was logged since makes this one news.
-func (c *Sight) isStoodFor(e *Entry) bool {
+func (c *Sight) isStoodFor(s *state, e *Entry) bool {
 	at := slices.IndexFunc(e.Places, func(p *Place) bool { return p.seq == c.Stands && c.Dated <= p.Through })
 	if c.Stands == 0 || at < 0 {
 		return false
 	}
-	return e.Places[at] == e.Places.Newest() || !e.isNews(c.Dated, c.Course)
+	return e.Places[at] == e.Places.Newest() || !s.isNews(e, c)
 }
 
 // space returns the report's place with nothing but its space, or nil if the report does not fit the plan.

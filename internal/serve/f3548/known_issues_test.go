@@ -36,18 +36,6 @@ func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
 	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")
 }
 
-func TestKnownIssuePlainOverlapClearsAnIntentOntoANativeDrone(t *testing.T) {
-	granted := false
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, plainOverlap)
-		one, _ := twoRivals(r)
-		drone := r.activate(r.reserve(spot{}, 0).Entry).Entry
-		require.Equal(t, index.Activated, drone.State)
-		elsewhere := one.create(r.intent(spot{eastM: 5000}))
-		granted = one.changes(elsewhere, with(r.intent(spot{}), "key", []string{drone.Token.String()}))
-	})
-	known.Issue(t, !granted, "an intent with no priority was cleared into the sky of an activated native flight")
-}
 
 func TestKnownIssueALongCorridorGetsNoTurnAtAHub(t *testing.T) {
 	getsTurn := func(lengthM float64) (rivalWaits bool) {

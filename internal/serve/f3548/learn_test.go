@@ -130,13 +130,13 @@ func TestOnlyAnIntentsOwnProviderGivesItsPriorityAndWithinItsLimit(t *testing.T)
 	require.Error(t, err)
 }
 
-func TestWithPlainOverlapAnIntentGoesOverANativeFlightAndIsThenJudged(t *testing.T) {
+func TestAtVersion4APlainIntentGoesOverANativeFlightAndIsThenJudged(t *testing.T) {
 	for _, c := range []struct {
 		native, standard, flags int
 		outcome                 string
 	}{{0, 100, 1, "learned"}, {0, 0, 1, "not_higher"}, {50, 50, 1, "not_higher"}, {50, 10, 0, "not_higher"}} {
 		u := newTestUSS(t)
-		r := newRig(t, u.list, plainOverlap)
+		r := newRig(t, u.list, plainOverlap, func(c *charter.Charter) { c.SetInForce(4) })
 		one, _ := twoRivals(r)
 		x, native := r.nodes["bravo"].machine.Index(), r.reserve(spot{}, c.native).Entry
 		f := one.create(with(r.intent(spot{}), "uss_base_url", u.URL, "key", []string{native.Token.String()}))

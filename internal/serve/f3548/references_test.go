@@ -93,7 +93,11 @@ func TestKeysMatchCoarselyAndConflictsExactly(t *testing.T) {
 }
 
 func TestPlainOverlapNeedsACompleteKeyAndNoDeclaredPriority(t *testing.T) {
-	r := newRig(t, plainOverlap)
+	atBothVersions(t, checkPlainOverlap, plainOverlap)
+}
+
+func checkPlainOverlap(r *rig, gated bool) {
+	t := r.T
 	one, two := twoRivals(r)
 	f := one.create(r.intent(spot{}))
 	two.refused(409, r.intent(spot{}))
@@ -106,8 +110,21 @@ func TestPlainOverlapNeedsACompleteKeyAndNoDeclaredPriority(t *testing.T) {
 		require.Len(t, two.refused(409, r.intent(spot{eastM: eastM})).Get("missing_operational_intents").Array(), 1)
 		keyed := with(r.intent(spot{eastM: eastM}), "key", []string{ovn}, "priority", 0)
 		require.Len(t, two.refused(409, keyed).Get("conflicting_operational_intents").Array(), 1)
-		two.create(with(keyed, "priority", nil))
+		if gated {
+			require.Len(t, two.refused(409, with(keyed, "priority", nil)).Get("conflicting_operational_intents").Array(), 1)
+		} else {
+			two.create(with(keyed, "priority", nil))
+		}
 	}
+}
+
+func TestPlainOverlapClearsNoIntentOntoANativeDrone(t *testing.T) {
+	atBothVersions(t, func(r *rig, gated bool) {
+		one, _ := twoRivals(r)
+		drone := r.activate(r.reserve(spot{}, 0).Entry).Entry
+		elsewhere := one.create(r.intent(spot{eastM: 5000}))
+		require.Equal(r, !gated, one.changes(elsewhere, with(r.intent(spot{}), "key", []string{drone.Token.String()})))
+	}, plainOverlap)
 }
 
 func TestDownWaivesTokensAndFreesNothing(t *testing.T) {
