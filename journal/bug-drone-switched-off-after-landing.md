@@ -11,3 +11,7 @@
 **Cost:** Reports from the ground must still go on for about 3 s. A backlog that is sent at once costs more writes.
 
 **Test:** `index.TestADroneThatIsSwitchedOffSecondsAfterItLandsGetsNoHazard`, `index.TestALandingCutsNoPlaceShortOfAReportThatItStoodFor`.
+
+**A drone that says `ground` only once** still got a hazard. Now a flight whose latest logged report is from the ground raises no alarm by silence, and its next report from the air is always logged. See `index.TestADroneWhoseLastWordIsGroundRaisesNoAlarm`.
+
+**Still open:** its place goes on blocking, and [warns an activated flight](bug-activated-flight-not-warned-of-a-lingering-drone.md) that is due there. A drone that bounced, and whose later report from the air overtook the `ground` and was answered with no write, leaves the same log. Only logging every report would tell them apart, and that takes 1.004 entries for each report against 0.118. See `index.TestKnownIssueADroneThatIsSwitchedOffAsItLandsKeepsItsPlace`.

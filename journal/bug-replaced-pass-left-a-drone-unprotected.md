@@ -13,3 +13,5 @@ Treating such a place as a doubted one was rejected. That counts as hearing from
 **Cost.** It waits for pool version 5, and adds a byte to each place and each flight in the air. This 401 changes something, as no other does. Until the new pass is used, a thief can block two places, or push out the drone's own two. A drone that reports with the revoked credential itself is not helped: it keeps its last place, and gets the hazard of a silent drone.
 
 **Test.** `TestAReplacedPassAddsPlacesAndFreesNone`, and `TestADroneKeepsItsPlaceWhereverARestoreIsCut`. The second was a known issue's test. It demanded that the report succeed, and now demands that a rival be refused the drone's place. `TestALaggingNodeBelievesNoReportUnderARevokedPass` demanded no place at all, and now demands no believed one.
+
+**What a test of the fix found.** After two revocations 8 s apart, a drone that had taken up the second pass got no place. The flight kept only the first replaced key until a report was logged, and most reports are not. It now keeps the last too, and the first report with a new pass is always logged. See `TestAPassThatIsReplacedBeforeItsFirstUseAddsPlacesToo`.

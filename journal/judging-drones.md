@@ -48,3 +48,9 @@ Five nodes, with 500 of the peak's drones at 1 Hz and no other load, for 60 s. T
 | With places | 5,228 | 30,008 | 0.118 |
 
 The hub of `bench deliveries` was flown for 20 minutes in real time (`--scale 0.01 --duration 20m --seed 1`). All 209 orders were cleared, which is 627 an hour. 193 drones took off and 131 landed, with 53,461 reports from the air and 4,578 from pads. No activation was refused, and no delay went unexplained. A whole hour's orders, filed in a minute beside 2,500 drones (`--scale 1 --seed 2`), were all cleared too: 607.
+
+## Rules that were made strict again
+
+Two fixes had loosened the checker. It took 200 or 409 for any activation after a change, and it did not judge a report from a replaced plan. It now demands 409 under a higher priority unless the drone may be in the air, and 200 if it surely is. A report must conform if the plan of its date held it, and stayed for 2 s more, which allows for a node's wrong clock. It also judges rough reports, heights above a given ground, and a stray's latest report that raises no alarm. Each has a planted fault.
+
+It still cannot place a height above the provider's tiles or the built-in sea level, which the load never sends. Any later report still ends its watch on a position over 5 km from the plan.

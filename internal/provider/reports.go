@@ -255,7 +255,8 @@ func (p *Provider) judgeReport(e *index.Entry, r report) (t Tracking, sight *ind
 		return t, nil, false, invalid("point", "%s", t.Doubt)
 	}
 	sight.Proof = r.proof
-	return t, sight, needed, nil
+	hasNewPass := r.pass != nil && e.AwaitsNewPass() // The index must know which pass is in use, in case that is replaced too.
+	return t, sight, needed || hasNewPass, nil
 }
 
 // logReport orders a report that judgeReport has found to be needed. Each further try judges it by the flight as it is then.

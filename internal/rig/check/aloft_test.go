@@ -69,6 +69,24 @@ func overdue(other func(s *script, first time.Time)) func(*script) {
 	}
 }
 
+// activateOutranked changes an activated flight, has an emergency come over it, and activates it again.
+func (s *script) activateOutranked(aloft bool, status int) {
+	s.launch(hovering)
+	if aloft {
+		s.report(0, inside, nil)
+	}
+	changed := hovering.activated().moved("later", cell{0, 0}, cell{1, 5})
+	s.put(changed, "hovering-active", ok)
+	emergency := rivalAt(1, 5).urgent().with(func(t *trip) { t.more = object{"outranks": []string{"r-hovering"}} })
+	s.file(emergency)
+	changed.more = object{"flags": []object{{"reason": "outranked", "reservation": "r-rival"}}}
+	answer := s.flight(changed)
+	if status == conflict {
+		answer = s.refusal([]trip{emergency}, nil)
+	}
+	s.exchange("a", http.MethodPost, "/v1/flights/hovering/activate", "", nil, status, answer)
+}
+
 var skyFaults = []fault{
 	{"a rival is cleared at an overdue drone", KeepsSky, overdue(func(s *script, _ time.Time) {
 		if !s.planted {
@@ -222,6 +240,32 @@ var skyFaults = []fault{
 	{"a report from outside the plan is called inside", Conformance, func(s *script) {
 		s.launch(hovering)
 		s.report(4, pick(s, outside, inside), nil)
+	}},
+	{"a rough report from outside the plan is called inside", Conformance, func(s *script) {
+		s.launch(hovering)
+		s.report(4, pick(s, outside, inside), object{"accuracy_m": 30})
+	}},
+	{"a rival is cleared at a drone that gave its height above the ground", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		s.report(4, outside, object{"altitude_m": 5, "above": "ground", "ground_m": pick(s, []int{50, 50}, []int{8, 12})})
+		s.file(rivalAt(4, 0))
+	}},
+	{"a report from inside a plan that has been replaced since is called outside", Conformance, func(s *script) {
+		s.launch(hovering)
+		dated := object{"time": time.Now()}
+		time.Sleep(3 * time.Second)
+		s.put(hovering.activated().moved("later", cell{1, 0}), "hovering-active", ok)
+		s.report(0, pick(s, inside, outside), dated)
+	}},
+	{"a stray's latest report raises no alarm", Conformance, func(s *script) {
+		s.launch(hovering)
+		s.report(4, pick(s, outside, object{"conforming": false, "state": stateActivated}), nil)
+	}},
+	{"a postponed flight is activated again into a higher priority", Yields, func(s *script) {
+		s.activateOutranked(false, pick(s, conflict, ok))
+	}},
+	{"a drone in the air is refused the repeat of its activation", TrueRefusal, func(s *script) {
+		s.activateOutranked(true, pick(s, ok, conflict))
 	}},
 	{"a late report is judged by the present", Conformance, func(s *script) {
 		s.launch(onward)

@@ -35,6 +35,9 @@ func (w *worker) judgeCall(f *flight, c *call) {
 	if c.Got != nil {
 		w.judgeUndone(f, c)
 	}
+	if c.Verb == verbActivate {
+		w.judgeSecondActivation(f, c)
+	}
 	if c.Verb == verbGet && c.Got != nil && !f.raw {
 		w.judgeDetails(f, c)
 	}

@@ -179,7 +179,7 @@ func (m model) outcomes(l life, c *call) []outcome {
 		return append(stay(http.StatusConflict), outcome{http.StatusOK, m.closed(stateEnded)})
 	case c.Verb == verbEnd:
 		return []outcome{{http.StatusOK, m.closed(stateEnded)}}
-	case l.phase == stateActivated && l.grounded == "" && !m.twice: // A plan that has changed since is checked for flags.
+	case l.phase == stateActivated && l.grounded == "" && !m.twice: // Which is right depends on other flights: see takeoffs.go.
 		return stay(http.StatusOK, http.StatusConflict)
 	case l.phase == stateActivated && !m.twice:
 		return stay(http.StatusOK)

@@ -30,8 +30,8 @@ type report struct {
 	Dated      int64 // by its sender
 	Grounded   bool
 	NoFix      bool
-	// Unplaced says that its height is above a surface that only the pool can place, and Rough that it has an accuracy.
-	Unplaced, Rough bool
+	// Unplaced says that its height is above a surface that only the pool can place.
+	Unplaced bool
 
 	Answered, Conforming bool
 	// Nominal says that the answer called the flight activated.
@@ -48,7 +48,7 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 	}
 	var point []float64
 	var altitudeM, surfaceM float64
-	var aboveSea, seaGiven bool
+	var aboveSea, seaGiven, aboveGround, groundGiven bool
 	gjson.Parse(view(request)).ForEach(func(key, value gjson.Result) bool {
 		switch key.Str {
 		case "point":
@@ -60,11 +60,12 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 		case "status":
 			r.Grounded = value.Str == "ground"
 		case "above":
-			aboveSea, r.Unplaced = value.Str == "sea_level" || value.Str == "takeoff", value.Str == "ground"
+			aboveSea, aboveGround = aboveSea || value.Str == "sea_level" || value.Str == "takeoff", value.Str == "ground"
 		case "geoid_m", "takeoff_elevation_m":
 			surfaceM, seaGiven = surfaceM+value.Num, seaGiven || key.Str == "geoid_m"
-		case "accuracy_m":
-			r.Rough = true
+		case "ground_m", "ground_elevation_m":
+			surfaceM, groundGiven = surfaceM+(value.Get("0").Num+value.Get("1").Num)/2, true
+			aboveSea = aboveSea || key.Str == "ground_elevation_m"
 		}
 		return true
 	})
@@ -72,7 +73,8 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 		point = []float64{0, 0}
 	}
 	r.NoFix = altitudeM == noHeightM || point[0] == 0 && point[1] == 0
-	r.Unplaced = r.Unplaced || aboveSea && !seaGiven
+	needsTiles, needsGeoid := aboveGround && !groundGiven, aboveSea && !seaGiven
+	r.Unplaced = needsTiles || needsGeoid
 	r.At = volume{point, sizeM, altitudeM + surfaceM, math.Nextafter(altitudeM+surfaceM, math.Inf(1)), always, forever}
 	return r
 }
@@ -129,7 +131,7 @@ func (w *worker) judgeConformance(f *flight) {
 	}
 }
 
-// judgeReportOrder checks that no report makes a flight activated again while a later one, from outside the plan, is the drone's last.
+// judgeReportOrder checks that no answer calls a flight activated while its drone's last report is from outside the plan.
 func (w *worker) judgeReportOrder(f *flight) {
 	if w.Declared {
 		return
@@ -139,6 +141,9 @@ func (w *worker) judgeReportOrder(f *flight) {
 			continue
 		}
 		last := lastSentBy(f.reports[i:], r.Done)
+		if last == r && !r.Conforming {
+			w.broke(Conformance, "no alarm was raised by the drone's latest report %v, of %v", r, f.later(r.Done))
+		}
 		if last != nil && last.Done < r.Sent && last.raisedAlarm() {
 			w.broke(Conformance, "the answer to %v\nforgets the later report %v, of %v", r, last, f.later(r.Done))
 		}
@@ -185,16 +190,19 @@ func (s *state) unbrokenFrom(t int64) int64 {
 }
 
 // liesInPlan says whether a report lies, at its date, inside every plan that its flight can have had
-// while it was judged, or outside them all. One with no outcome can be judged at any later time.
+// then or while it was judged, or outside them all. One with no outcome can be judged at any later time.
 func (w *worker) liesInPlan(f *flight, r *report) contact {
-	if r.NoFix || r.Unplaced || r.Rough {
+	if r.NoFix || r.Unplaced {
 		return unsure
+	}
+	w.probe.aim(newSolid(&r.At, nil))
+	if w.liesInPlanOfItsTime(f, r) {
+		return overlapping
 	}
 	judged := r.span()
 	if !r.Answered {
 		judged.to = forever
 	}
-	w.probe.aim(newSolid(&r.At, nil))
 	var met [overlapping + 1]bool
 	for _, s := range f.states {
 		if !s.absent && s.possible(judged) {
@@ -211,6 +219,13 @@ func (w *worker) liesInPlan(f *flight, r *report) contact {
 		return unsure
 	}
 	return apart
+}
+
+// liesInPlanOfItsTime reports whether the flight was activated at a report's date, and its plan held the probe, whatever has replaced it since.
+func (w *worker) liesInPlanOfItsTime(f *flight, r *report) bool {
+	return r.Answered && r.Dated <= r.Sent && f.throughout(span{r.Dated, r.Dated + expirySlack}, func(s *state) bool {
+		return s.phase == stateActivated && w.holdsProbe(s, span{r.Dated, r.Dated}) == overlapping && !s.mayHaveLost(r.Dated)
+	})
 }
 
 // mayLieInReplacedPlan reports whether a plan that the flight can have had since a report's date holds the probe at that date.

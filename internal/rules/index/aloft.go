@@ -66,8 +66,8 @@ type Conduct struct {
 	flown *sketch
 	// presumed is where a drone should have been that was declared off nominal with no place, or nil.
 	presumed *sketch
-	// replacedKey is that of a pass which the drone may still be using, or zero: see pass_replaced.go.
-	replacedKey PassKey
+	// replacedKeys are those of the first and the last pass to be replaced since a report was logged, or zero: see pass_replaced.go.
+	replacedKeys [2]PassKey
 	// exits are the latest ways out of closures that it has been given: see way_out.go.
 	exits []exit
 
@@ -94,9 +94,10 @@ func (c *Conduct) fields(k *codec) {
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
 		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })
-		replaced := c.replacedKey != PassKey{}
+		replaced := c.replacedKeys != [2]PassKey{}
 		if k.flag(&replaced); replaced {
-			k.array(c.replacedKey[:])
+			k.array(c.replacedKeys[0][:])
+			k.array(c.replacedKeys[1][:])
 		}
 	}
 }

@@ -15,14 +15,14 @@ import (
 // maxUnvouched is how many such places a flight keeps: those with the latest dates.
 const maxUnvouched = 2
 
-// HasReplaced reports whether a key is that of the pass which the flight's drone may still be using.
+// HasReplaced reports whether a key is that of a pass which the flight's drone may still be using.
 func (e *Entry) HasReplaced(key PassKey) bool {
-	return e.AwaitsNewPass() && key == e.replacedKey
+	return e.AwaitsNewPass() && key != PassKey{} && slices.Contains(e.replacedKeys[:], key)
 }
 
 // AwaitsNewPass reports whether a flight's pass has been replaced in the air, and no report logged since. e may be nil.
 func (e *Entry) AwaitsNewPass() bool {
-	return e != nil && e.State.Flying() && e.replacedKey != PassKey{}
+	return e != nil && e.State.Flying() && e.replacedKeys != [2]PassKey{}
 }
 
 // addUnvouched applies a report that has come with a replaced pass. The verdict refuses the pass all the same.

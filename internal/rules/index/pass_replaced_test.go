@@ -46,3 +46,17 @@ func TestAReplacedPassAddsPlacesAndFreesNone(t *testing.T) {
 		require.Empty(t, p.Get(f.ID).Places)
 	})
 }
+
+func TestAPassThatIsReplacedBeforeItsFirstUseAddsPlacesToo(t *testing.T) {
+	p := newPool(t)
+	f := p.file("a", flight("f", pad(0, hour)))
+	p.must(Done, "a", &Activate{ID: f.ID, PassKey: KeyOfPass([]byte("first"))})
+	for i, pass := range []string{"second", "third"} {
+		p.must(Done, "a", &Reseal{Flights: []Resealed{{ID: f.ID, PlannedOn: f.PlannedOn, Was: uint64(i), Seal: uint64(i + 1), PassKey: KeyOfPass([]byte(pass))}}})
+	}
+	p.reload()
+	c := p.reportOf(f, 3000, 1000, 50, 0)
+	c.Proof = ProvePass([]byte("second"), f.ID, "c")
+	p.must(Forbidden, "c", c)
+	require.True(t, p.refusesAt(3000, 1000))
+}

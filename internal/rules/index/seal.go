@@ -58,7 +58,7 @@ func (c *Reseal) prepare(_ *state, party string) step {
 			}
 			e.Seal, e.EndHash = f.Seal, f.EndHash
 			if e.State.Flying() && s.version() >= 5 {
-				e.replacedKey = cmp.Or(e.replacedKey, e.PassKey) // The drone has used none since the first that was replaced.
+				e.replacedKeys = [2]PassKey{cmp.Or(e.replacedKeys[0], e.PassKey), e.PassKey} // The drone may have only just been given the last.
 			}
 			if e.State.Flying() {
 				e.PassHash, e.PassKey = f.PassHash, f.PassKey

@@ -123,7 +123,7 @@ func (c *Sight) prepare(s *state, party string) step {
 			return &Verdict{Outcome: Done}
 		}
 		e := c.freeing(s, r.entry)
-		e.replacedKey = PassKey{}
+		e.replacedKeys = [2]PassKey{}
 		switch {
 		case c.Course == noCourse:
 			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c)}

@@ -36,7 +36,6 @@ func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
 	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")
 }
 
-
 func TestKnownIssueALongCorridorGetsNoTurnAtAHub(t *testing.T) {
 	getsTurn := func(lengthM float64) (rivalWaits bool) {
 		synctest.Test(t, func(t *testing.T) {
