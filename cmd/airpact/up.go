@@ -26,7 +26,7 @@ func (f *poolFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.options.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&f.regionsFile, "regions", "", "a GeoJSON FeatureCollection with one named polygon for each provider (default: Larkmoor's five)")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", pool.DefaultRoundTrip, "the expected round trip between providers, which timeouts follow")
-	flags.BoolVar(&f.options.PlainOverlap, "plain-overlap", false, "let ASTM F3548 references that declare no priority overlap any reservation, as the plain standard does")
+	flags.BoolVar(&f.options.PlainOverlap, "plain-overlap", false, "let ASTM F3548 references that declare no priority overlap each other, as the plain standard does")
 }
 
 func (f *poolFlags) resolve() (_ pool.Options, err error) {

@@ -136,7 +136,7 @@ type Standard struct {
 	// Senders gives, by provider id, the subject of the tokens with which that provider's nodes notify,
 	// if they have client credentials. Rivals' nodes show it to that provider's USSs as the manager of native references.
 	Senders map[string]string `json:"senders,omitempty"`
-	// PlainOverlap lets references that declare no priority overlap any reservation.
+	// PlainOverlap lets references that declare no priority overlap each other.
 	//
 	// It gains the plain standard's behaviour: v0.4.0 passed 173 of InterUSS's 173 prober tests
 	// with it, and 163 without. It is off because it gives up exclusive airspace against those

@@ -1839,7 +1839,7 @@ components:
         version: {type: string}
         charter: {type: integer, description: The charter's version.}
         assurance: {$ref: "#/components/schemas/Assurance"}
-        plain_overlap: {type: boolean, description: Whether standard references that declare no priority may overlap any reservation.}
+        plain_overlap: {type: boolean, description: Whether standard references that declare no priority may overlap each other.}
         events:
           type: array
           description: Only with the provider's credential. Every new node, and the last ten events of each other kind, newest first.
