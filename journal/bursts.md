@@ -65,3 +65,18 @@ Three later runs had all the changes, on a machine whose host took away four to 
 | 7,500 | 98 | 1,648 | 89 | 3,493 |
 
 Of the nodes' time during the first, preparing and applying the log took 22%, streams 12%, the collector 9%, queries' handlers 8% and the writes' own 6%. On so starved a machine some queries got 429 too.
+
+## Too few cores: the pool, or the generator?
+
+Independent testing of 89deb96 on 18 cores had `bench contested` fail 82,712 requests, and `bench burst` fail 133,369 and not recover. We ran both again with `taskset -c 0-17`, `--round-trip 30ms`, new seeds and a limit of 20,000 files, on a machine that ran nothing else. The two builds took turns. Every run is void, since the nodes took 13 cores and the generator 3.5 to 3.8 in the bursts, and it was late.
+
+| | 89deb96 | 2150488b |
+|---|---|---|
+| `contested --duration 15s`: failed, of about 600,000 | 141,857; 5,262; 3,633 | 11,041; 8,384; 4,826 |
+| The generator's lateness at p99, ms | 2,451; 45; 38 | 116; 58; 33 |
+| `burst --duration 24s`: failed | 0; 0; 0 | 0; 0; 0 |
+| Others' p99 during it, ms | 8,808; 4,187; 1,493 | 4,581; 3,831; 2,354 |
+| Their median before it, ms | 54; 82; 48 | 52; 46; 46 |
+| Their median from 3 s after it, ms | 943; 90; 51 | 73; 75; 56 |
+
+With enough files, no burst failed a request, so that collapse was most likely the generator's. Of the six contested runs, the one that collapsed had a generator that was 2.5 s late, and the links between providers run through it. In the other five, the first failures that we kept were 429s. No answer was wrong. Other operators still wait seconds during a burst. That is slowness, and is not mended.
