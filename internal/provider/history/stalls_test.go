@@ -131,3 +131,25 @@ func TestAMinuteInWhichEveryNodeLosesItsDiskInTurnIsKept(t *testing.T) {
 		}
 	})
 }
+
+func TestHistoryIsWholeAcrossTheGate(t *testing.T) {
+	inWorldWith(t, providertest.Options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w *world) {
+		var samples []sample
+		for i := range 6 {
+			w.file(i, 0, time.Hour)
+			if i == 3 {
+				w.amend(func(c *charter.Charter) { c.SetInForce(5) })
+				require.EqualValues(t, 5, w.Node(names[0]).Index.PoolVersion())
+				w.restartFromSnapshot(names[1])
+			}
+			samples = append(samples, w.sample())
+			w.wait(2 * time.Second)
+		}
+		w.wait(time.Minute)
+		samples = append(samples, w.sample())
+		w.wait(2 * time.Minute)
+		for _, s := range samples {
+			require.Len(t, w.requireShows(names[0], s).Proof.Signatures, len(names))
+		}
+	})
+}

@@ -16,14 +16,18 @@ import (
 )
 
 func (w *world) setTimeBack(to time.Time) {
+	w.amend(func(c *charter.Charter) { c.TimeSetBackTo = to.UTC() })
+	w.wait(2 * time.Second)
+}
+
+func (w *world) amend(edit func(*charter.Charter)) {
 	n := w.Node(names[0])
 	next := n.Index.Charter().Propose()
-	next.Charter.TimeSetBackTo = to.UTC()
+	edit(next.Charter)
 	for _, p := range w.Charter.Providers {
 		next.Sign(p.ID, providertest.Key(p.ID))
 	}
 	require.NoError(w, n.ChangeCharter(attempts.AsDuty(w.Context()), charter.Change{Amendment: next}, n.Index.Charter().Version))
-	w.wait(2 * time.Second)
 }
 
 func (w *world) cancel(flight int) {

@@ -136,3 +136,31 @@ func TestAPeriodInWhichTheClocksDisagreedKeepsItsHistoryIfThePresentProvesRight(
 		})
 	}
 }
+
+func TestABusyPoolKeepsItsHistoryWhenOnlyThreeReturnFromAnOutage(t *testing.T) {
+	s, history := chronicled(t)
+	busy := func(length int64) {
+		for range length / readingEvery {
+			for _, party := range parties {
+				if s.truth += readingEvery / 5; !s.down[party] {
+					s.must(Done, party, s.reading(party))
+					s.file("a", flight(len(history.dates), disc(100*float64(len(history.dates)), 5000, 30, hour, 2*hour)))
+				}
+			}
+		}
+	}
+	s.start(parties...)
+	began := s.truth
+	busy(2 * second)
+	s.stop(parties...)
+	s.truth += 9 * second
+	s.start("a", "b", "c")
+	busy(6 * second)
+	s.start("d", "e")
+	busy(2 * second)
+	ended := s.truth
+	s.run(70 * second)
+	for at := began; at < ended; at += readingEvery {
+		require.True(t, history.knows(at))
+	}
+}
