@@ -80,6 +80,7 @@ type Reservation struct {
 	// Assurance is Certified or Majority when the reservation is a whole answer, and empty in lists and events.
 	Assurance string `json:"assurance,omitempty"`
 	// Undone, on a flight in custody, says that the pool has undone the custodian's last declaration.
+	// On a restriction or a raw reservation that is read at its own provider, it says so of the last write.
 	Undone bool `json:"undone,omitzero"`
 }
 

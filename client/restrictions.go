@@ -71,6 +71,8 @@ type Imported struct {
 	Edition string `json:"edition"`
 	// Assurance is Certified or Majority. A dry run has none.
 	Assurance string `json:"assurance,omitempty"`
+	// Undone, on a dry run, says that the pool has undone the set's last import.
+	Undone bool `json:"undone,omitzero"`
 }
 
 // ImportedZone is what became of one zone.

@@ -8,8 +8,8 @@
 
 **Fix.** A node that undoes entries compares its provider's references in the replaced state with those that stand. For each that differs it logs, alerts, and posts what stands to the reference's base URL until it is answered. Answering the standard's writes only once certified would end the loss, but also the API while two providers are down.
 
-The same rule does not cover native restrictions and imports, whose owners have no address to post to. Nor does it outlast a restart. Both need a record in the book before each `majority` answer, as flights have, which was not attempted.
+Native restrictions and imports have [a flag](bug-undone-restriction-is-not-flagged.md), since their owners have no address to post to. The rule does not outlast a restart. That needs a record in the book before each `majority` answer, as flights have, which was not attempted.
 
 **Cost.** Nothing outside a fork. A USS may hear from several nodes, and of a change that it made itself on the winning side.
 
-**Test.** `TestAManagerIsToldWhatAForkUndid`. What remains is `TestKnownIssueAnUndoneRestrictionIsNotFlagged`.
+**Test.** `TestAManagerIsToldWhatAForkUndid`. What remains is `TestKnownIssueUndoneTermsAreNotFlagged`.

@@ -253,6 +253,9 @@ func (o *operator) showImported(done *client.Imported, err error) error {
 		}
 		o.sayf("%d added, %d changed, %d lifted, %d unchanged, %d skipped.",
 			counts[client.ZoneAdded], counts[client.ZoneChanged], counts[client.ZoneLifted], counts[client.ZoneUnchanged], counts[client.ZoneSkipped])
+		if done.Undone {
+			o.sayf("The pool has undone the set's last import, which only a bare majority held. Send it again.")
+		}
 		if done.Assurance == "" {
 			o.sayf("That was a dry run, so nothing has changed. To do it, replace --dry-run by --if-match %s", done.Edition)
 			return

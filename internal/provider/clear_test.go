@@ -302,10 +302,10 @@ func TestRawCommits(t *testing.T) {
 		w.fails(404, errorOf(b.Reservation(w.ctx(), id)))
 
 		// The id can be used again, and removing it does not need the book.
-		b.BookLog.Cut(true)
 		_, created, err := b.Commit(w.ctx(), admin, id, r)
 		require.NoError(w, err)
 		require.True(w, created)
+		b.BookLog.Cut(true)
 		require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")))
 	})
 }

@@ -132,6 +132,8 @@ func (p *Provider) EndWithSecret(ctx context.Context, id index.ID, pass, secret 
 	switch {
 	case err != nil:
 		return nil, err
+	case v.Outcome == index.NotFound && e.State == index.Ended: // It has left the index since an earlier try.
+		return e, nil
 	case v.Outcome.OK(), v.Outcome == index.Gone && v.Entry.State == index.Ended:
 		if p.owns(v.Entry) {
 			_, err = telling{lineage, p.undoneNews(id)}.tellClosed(ctx, &Flight{Entry: v.Entry})

@@ -26,6 +26,8 @@ type declaredNote struct {
 	// Declared and DeclaredIn are the flight's, after it.
 	Declared   uint64 `json:"declared"`
 	DeclaredIn uint64 `json:"declared_in,omitzero"`
+	// Name is the declaration's. Version 4 has none.
+	Name uint64 `json:"name,omitzero"`
 	// Basis names the branch that had it, or is 0 once it is certified. It shows a loss that a later declaration on another branch would hide.
 	Basis  attempts.Basis `json:"basis"`
 	Undone bool           `json:"undone,omitzero"`
@@ -65,7 +67,7 @@ func (p *Provider) tellDeclared(ctx context.Context, lineage Lineage, e *index.E
 		if err != nil || lineage.ended() {
 			return unknownOutcome()
 		}
-		note := declaredNote{Flight: e.ID, Declared: e.Declared, DeclaredIn: e.DeclaredIn}
+		note := declaredNote{Flight: e.ID, Declared: e.Declared, DeclaredIn: e.DeclaredIn, Name: e.LastDeclaration()}
 		if !certified {
 			note.Basis = cmp.Or(basis, unknownBranch)
 		}
@@ -135,7 +137,7 @@ func (h Lineage) lacking(note declaredNote) *index.Entry {
 	if !flying(e) {
 		return nil
 	}
-	if e.Declared < note.Declared || h.p.reviewer.custodyProofs.mayBeUndone(h, declaration{note.Basis, note.Declared, note.DeclaredIn}, e) {
+	if e.Declared < note.Declared || h.p.reviewer.custodyProofs.mayBeUndone(h, declaration{note.Basis, note.Declared, note.DeclaredIn, note.Name}, e) {
 		return e
 	}
 	return nil

@@ -233,3 +233,21 @@ func TestACustodianHearsThatItsDeclarationWasUndone(t *testing.T) {
 		})
 	}
 }
+
+func TestADeclarationThatStandsIsNotFlaggedAfterASnapshot(t *testing.T) {
+	flagged := false
+	inPool(t, options{}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("bravo-1")
+		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		a.Kill()
+		w.declareAsCustodian(b, id, inBravo)
+		w.ForgetBranches()
+		a.Restart(w.T)
+		w.wait(3 * time.Second)
+		flagged = w.read(a, "f").Undone
+	})
+	require.False(t, flagged)
+}

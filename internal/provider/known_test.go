@@ -13,7 +13,6 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // rivalIsRefused asks for a place, from now for a minute.
@@ -44,36 +43,4 @@ func TestKnownIssueASuspendedOperatorsFalseReportClosesSky(t *testing.T) {
 		closed = w.rivalIsRefused(0.04)
 	})
 	known.Issue(t, !closed, "a suspended operator closed sky 3 km from a plan that begins in 20 hours")
-}
-
-func TestKnownIssueARepeatedEndBySecretGets410AtARival(t *testing.T) {
-	var err error
-	inPool(t, options{}, func(w world) {
-		f, b := w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inBravo)), w.Node("bravo-1")
-		w.wait(time.Second)
-		require.NoError(w, errorOf(b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
-		w.wait(time.Minute)
-		if _, err = b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret); err != nil {
-			w.fails(http.StatusGone, err)
-		}
-	})
-	known.Issue(t, err == nil, "the repeat of an end that succeeded got 410")
-}
-
-func TestKnownIssueAnEarlierRemovalAnswersForAReusedIDAfterARestart(t *testing.T) {
-	var err error
-	inPool(t, options{}, func(w world) {
-		a, id := w.Node("alpha-1"), index.ID{1}
-		require.NoError(w, errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, 0.01)})))
-		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
-		w.wait(2 * time.Second)
-		a.BookLog.Cut(true)
-		require.NoError(w, errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, 0.02)})))
-		a.Kill()
-		a.Restart(w.T)
-		w.wait(2 * time.Minute)
-		require.Nil(w, a.Index.Get(id))
-		_, err = a.Remove(w.ctx(), admin, id, "")
-	})
-	known.Issue(t, err != nil, "the removal of an entry that had expired got 200, and an earlier entry with its id")
 }

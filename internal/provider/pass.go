@@ -4,6 +4,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -65,6 +66,7 @@ func (p *Provider) admitPass(ctx context.Context, id index.ID, text string, secr
 		if e, err = p.archived(ctx, id); err != nil {
 			return nil, err
 		}
+		e = cmp.Or(e, p.index.EndedBySecret(id)) // A rival has no archive of it.
 	}
 	switch {
 	case e == nil:

@@ -5,8 +5,10 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -55,6 +57,9 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 	if err := p.beginWrite(ctx, class, commit.ID, commit.Repeats); err != nil {
 		return nil, false, err
 	}
+	if err := p.outdateRemoval(ctx, commit); err != nil {
+		return nil, false, err
+	}
 	v, err := p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		commit.Basis = basis
 		return commit, nil
@@ -65,24 +70,29 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 	if !v.Outcome.OK() {
 		return nil, false, p.refusal(ctx, v, commit, nil)
 	}
-	p.outdateRemoval(ctx, v)
 	return v.Entry, v.Outcome == index.Created, nil
 }
 
-// outdateRemoval marks the note of an earlier entry's removal once its id is used again, or the note would
+// outdateRemoval marks the note of an earlier entry's removal before its id is used again, or the note would
 // answer for the new entry after that expires. A removal that is too recent for the local book has an echo.
-func (p *Provider) outdateRemoval(ctx context.Context, v *index.Verdict) {
-	if v.Outcome != index.Created {
-		return
+func (p *Provider) outdateRemoval(ctx context.Context, commit *index.Commit) error {
+	if commit.IfMatch != (index.Token{}) || attempts.AsksForBasis(ctx) {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
-	defer cancel()
-	txn, noted := p.records.OutdateRemoval(v.Entry.ID, v.Entry.Cursor)
-	if !noted && p.index.Withdrawn(p.id, v.Entry.ID) && p.book.Barrier(ctx) == nil {
-		txn, noted = p.records.OutdateRemoval(v.Entry.ID, v.Entry.Cursor)
+	id := commit.ID
+	if p.index.Withdrawn(p.id, id) {
+		if err := p.FreshBook(ctx); err != nil {
+			return err
+		}
 	}
-	if noted {
-		_ = p.book.Do(ctx, txn) // If this fails, followRaw does it later.
+	for {
+		txn, noted := p.records.OutdateRemoval(id, p.index.Cursor()+1)
+		if !noted || p.index.Get(id) != nil || p.recall(ctx) != nil { // A repeat makes no new entry.
+			return nil
+		}
+		if err := p.book.Do(ctx, txn); err != nil && !errors.Is(err, book.ErrCondition) {
+			return unavailable(theBook, err)
+		}
 	}
 }
 

@@ -1,7 +1,7 @@
 package provider
 
 // This file keeps the note of a raw entry's removal from answering for a later entry with its id, even if the
-// book was away when that was made. Each node sees such entries come in the index, and marks the notes when it can.
+// node that made that entry did not yet have the note. Each node sees such entries come in the index, and marks the notes when it can.
 
 import (
 	"context"

@@ -58,7 +58,7 @@ func TestAnEarlierRemovalDoesNotAnswerForAnIDThatWasReusedWhileTheBookWasDown(t 
 			require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
 			w.wait(2 * time.Second)
 			require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")), "a repeat")
-			cut(true)
+			a.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate { cut(true); return providertest.Deliver }))
 			commit(0.02)
 			if then == "the node dies" {
 				a.Kill()
@@ -70,4 +70,26 @@ func TestAnEarlierRemovalDoesNotAnswerForAnIDThatWasReusedWhileTheBookWasDown(t 
 			w.fails(404, errorOf(a.Remove(w.ctx(), admin, id, "")))
 		})
 	}
+}
+
+func TestAnEarlierRemovalDoesNotAnswerForAReusedIDAfterARestart(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, id := w.Node("alpha-1"), index.ID{1}
+		commit := func(lng float64) error {
+			return errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, lng)}))
+		}
+		require.NoError(w, commit(0.01))
+		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
+		w.wait(2 * time.Second)
+		a.BookLog.Cut(true)
+		w.fails(503, commit(0.02))
+		require.Nil(w, a.Index.Get(id))
+		a.BookLog.Cut(false)
+		a.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate { a.BookLog.Cut(true); return providertest.Deliver }))
+		require.NoError(w, commit(0.02))
+		a.Kill()
+		a.Restart(w.T)
+		w.wait(2 * time.Minute)
+		w.fails(404, errorOf(a.Remove(w.ctx(), admin, id, "")))
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,19 @@ func TestARepeatThatFoundItsRestrictionPublishedUndoesNoLift(t *testing.T) {
 // try is the context of a try of a named call, which states the newest basis.
 func (w world) try(n *node, call string, repeats uint64) context.Context {
 	return attempts.WithOrigin(w.ctx(), attempts.Origin{Basis: n.Index.Seq(), Stated: true, Call: call, Repeats: repeats})
+}
+
+func TestAnEndBySecretCanBeRepeatedAtARival(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		f, b := w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inBravo)), w.Node("bravo-1")
+		w.wait(time.Second)
+		first, err := b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)
+		require.NoError(w, err)
+		w.wait(time.Minute)
+		require.Nil(w, b.Index.Get(f.Entry.ID))
+		again, err := b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)
+		require.NoError(w, err)
+		require.Equal(w, first, again)
+		w.fails(403, errorOf(b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, strings.Repeat("1", len(f.EndSecret)))))
+	})
 }

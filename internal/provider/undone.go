@@ -51,7 +51,7 @@ func bearsOut(e *index.Entry, told *records.Told) bool {
 
 // stands reports whether e, as seen in a lineage, is what a record says or followed from it, with any declaration that the record has.
 func (h Lineage) stands(e *index.Entry, told *records.Told) bool {
-	declared := declaration{attempts.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn}
+	declared := declaration{attempts.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn, told.Entry.LastDeclaration()}
 	if told.Loss == records.FlightLost || hasFencedPlan(e, told) {
 		return false
 	}

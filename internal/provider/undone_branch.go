@@ -4,8 +4,8 @@ package provider
 //
 // A fork undoes an operator's declaration, and the custodian declares the flight on the winning side. The flight's
 // cursors then look as if the second had followed the first. Only the log's hash at the first one's place tells them
-// apart, and a node that has gone on from a snapshot does not know that hash. So if another declaration is now the
-// flight's last, the first counts as undone unless this node can prove that it stands.
+// apart, and a node that has gone on from a snapshot does not know that hash. It then goes by the names of the
+// flight's own declarations, and one that is not among those counts as undone.
 
 import (
 	"sync"
@@ -23,6 +23,8 @@ type declaration struct {
 	basis attempts.Basis
 	// cursor and seq are the flight's Declared and DeclaredIn after it. Earlier releases noted no seq for a custodian.
 	cursor, seq uint64
+	// name is its LastDeclaration then.
+	name uint64
 }
 
 // branchProofs remembers the bases that were found to be of the log, which forgets its hashes within a minute under load.
@@ -60,7 +62,7 @@ func (b *branchProofs) mayBeUndone(lineage Lineage, d declaration, e *index.Entr
 		return lacks
 	}
 	isLast := e.Declared == d.cursor && (d.seq == 0 || e.DeclaredIn == d.seq)
-	return !isLast && !e.State.Closed()
+	return !isLast && !e.HadDeclaration(d.name) && !e.State.Closed()
 }
 
 // dropClosed forgets the proofs of the flights that have closed.

@@ -21,11 +21,11 @@ import (
 func (a *filing) noteRefusal(ctx context.Context, c Caller, lineage Lineage, v *index.Verdict) error {
 	p := a.p
 	e := p.index.Get(a.commit.ID)
-	if e == nil || p.log.IsCertified(math.MaxUint64) {
+	if p.log.IsCertified(math.MaxUint64) {
 		return nil
 	}
 	p.Usage.CountRefusedDraft(c, len(a.record.Details))
-	if !a.replaces || v.Outcome != index.Refused {
+	if e == nil || !a.replaces || v.Outcome != index.Refused {
 		return nil
 	}
 	if lineage.recordRefusal(ctx, e, v.Seq) != nil {

@@ -103,3 +103,34 @@ func TestAFirstDeclarationAfterARefusalOnABareMajorityIsNotFlagged(t *testing.T)
 		require.False(w, w.read(a, "f").Undone)
 	})
 }
+
+func TestARefusedFilingThatAForkPutsInForceHasItsDetails(t *testing.T) {
+	var details []byte
+	inPool(t, options{}, func(w world) {
+		a, filing := w.Node("alpha-1"), w.request(0.02)
+		w.wait(time.Second)
+		a.IndexLog.Intercept(on(always[*index.Commit](providertest.Hold)))
+		ctx, giveUp := context.WithTimeout(w.ctx(), 100*time.Millisecond)
+		defer giveUp()
+		w.fails(504, errorOf2(a.File(ctx, operator, "f", filing)))
+		w.Weaken()
+		a.IndexLog.Intercept(nil)
+		a.IndexLog.Lag(true) // It never sees the branch on which the filing lands.
+		a.Kill()
+		a.IndexLog.Release()
+
+		back := w.Branch()
+		w.Weaken()
+		a.IndexLog.Lag(false)
+		a.Restart(w.T)
+		w.file(w.Node("bravo-1"), operator, "first-come", w.request(0.02))
+		w.refused(409, a, operator, "f", filing)
+		w.wait(time.Minute)
+		back()
+		w.wait(time.Minute)
+		f := w.read(a, "f")
+		require.False(w, f.Entry.State.Closed())
+		details = f.Details
+	})
+	require.NotEmpty(t, details)
+}

@@ -265,10 +265,13 @@ func TestLongSpellOnABareMajorityStaysBounded(t *testing.T) {
 		require.Zero(t, w.records(n, "f1a"))
 		w.wait(time.Minute)
 		require.Empty(t, n.Index.Tombstones("alpha", 0, 10))
-		require.Equal(t, 2, w.records(n, "f1d"), "only the blocker's draft is left to sweep, and the one that an undo could bring back")
+		require.Equal(t, 3, w.records(n, "f1d"), "only the blocker's draft is left to sweep, and the two that another branch could put in force")
 		require.False(t, w.read(n, "f").Undone)
 		w.wait(11 * time.Minute)
 		require.Zero(t, w.records(n, "f1t")+w.records(n, "f1a")+w.records(n, "f1k"))
+		w.Certify()
+		w.wait(time.Minute)
+		require.Equal(t, 1, w.records(n, "f1d"), "the blocker's")
 	})
 }
 

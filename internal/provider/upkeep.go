@@ -28,6 +28,8 @@ const (
 	// tombstonePatience is how long a tombstone waits to be certified. The index must not
 	// fill with them while the pool runs on a bare majority, so it is then archived early.
 	tombstonePatience = 60 * second
+	// draftPatience is for how many commands the draft of a refused flight waits for the pool to certify, which it may never do.
+	draftPatience = 1 << 19
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
@@ -40,6 +42,8 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.duties.Every(ctx, archiveInterval, func() { p.closings.dropArchived(p.records) })
 	reseal := p.resealer()
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
+	reviewRaw := rawReviewer(p)
+	p.duties.Every(ctx, sweepInterval, func() { p.lead(ctx, reviewRaw) })
 	expire := p.expirer()
 	p.duties.Every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), expire) })
 }
@@ -219,11 +223,11 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, *index.En
 	switch {
 	case err != nil:
 		return records.Undecided, nil, err
-	case told == nil && e == nil:
-		return records.Dead, nil, nil
-	// On a bare majority, a change that is dead here may have landed on the branch that will win.
+	// On a bare majority, a filing that is dead here may have landed on the branch that will win.
 	case told == nil && p.log.IsCertified(math.MaxUint64):
 		return records.Dead, e, nil
+	case told == nil && e == nil && d.Basis+draftPatience < floor:
+		return records.Dead, nil, nil
 	case e != nil && match == records.Final && told != nil && told.Loss != records.NothingLost:
 		return records.Final, nil, nil
 	}

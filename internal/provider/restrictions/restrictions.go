@@ -97,7 +97,10 @@ func (d *Desk) Admit(ctx context.Context, c provider.Caller, id, reservation ind
 		}
 	}
 	if err == nil {
-		err = cmp.Or(provider.Explain(d.proposer.GuardRecord(ctx, 0, index.UndoesRefusal)), d.logs.Fresh(ctx))
+		err = provider.Explain(d.proposer.GuardRecord(ctx, 0, index.UndoesRefusal))
+	}
+	if err == nil && c.Authority != "" { // For any other caller authorityOf has taken the barrier, and slow links leave no time for two.
+		err = d.logs.Fresh(ctx)
 	}
 	if err == nil {
 		err = d.pool.MayCertify(ctx, id, func(e *index.Entry) bool { return e.Admits(reservation) == admitted })

@@ -62,6 +62,8 @@ type Conduct struct {
 
 	// The rest came with pool version 5.
 	landing landing
+	// declarations name the flight's last keptDeclarations, the latest first: see forebears.go.
+	declarations []uint64
 	// flown is what the plans before the last change held, for as long as a report can be from then. Otherwise it is nil.
 	flown *sketch
 	// presumed is where a drone should have been that was declared off nominal with no place, or nil.
@@ -91,6 +93,7 @@ func (c *Conduct) fields(k *codec) {
 	}
 	if k.gated >= 5 {
 		c.landing.fields(k)
+		list(k, &c.declarations, keptDeclarations, func(name *uint64) { number(k, name) })
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
 		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })

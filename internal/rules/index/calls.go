@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"sync"
 )
 
@@ -109,6 +110,9 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 		return
 	}
 	call := n.name().Call
+	if c, closes := command.(*Close); closes && c.Secret != (Secret{}) && v.Outcome == Done {
+		x.noteEnd(v)
+	}
 	if call == 0 {
 		return
 	}
@@ -127,7 +131,13 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 			return
 		}
 	}
-	m, now := x.calls.of(party), x.RunTime()
+	id, _, _ := n.fence()
+	_, closes := command.(*Close)
+	x.calls.of(party).note(call, pastCall{*v, id, key, closes && v.Outcome == NotFound}, x.RunTime())
+}
+
+func (m *calls) note(call uint64, past pastCall, now int64) {
+	v := &past.verdict
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.newer == nil || now-m.opened >= callLife || m.bytes >= callMemory {
@@ -137,13 +147,30 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 		m.newer, m.older = map[uint64]pastCall{}, m.newer
 		m.opened, m.openedSeq, m.bytes = now, v.Seq-1, 0
 	}
-	id, _, _ := n.fence()
 	m.bytes += verdictBytes + zoneChangeBytes*int64(len(v.Switched))
-	_, closes := command.(*Close)
-	m.newer[call] = pastCall{*v, id, key, closes && v.Outcome == NotFound}
+	m.newer[call] = past
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
+}
+
+// endsBySecret stands for a party in Index.calls. Such an end may be repeated at any provider, so its flight's id names it.
+const endsBySecret = "\x00ends"
+
+func endName(flight ID) uint64 { return maphash.Comparable(echoSeed, flight) }
+
+func (x *Index) noteEnd(v *Verdict) {
+	if v.Entry != nil && v.Entry.State == Ended {
+		x.calls.of(endsBySecret).note(endName(v.Entry.ID), pastCall{verdict: *v, id: v.Entry.ID}, x.RunTime())
+	}
+}
+
+// EndedBySecret returns the last version of a flight that has lately been ended by its secret, or nil.
+func (x *Index) EndedBySecret(flight ID) *Entry {
+	if v, _ := x.Recall(endsBySecret, endName(flight), 0); v != nil && v.Entry.ID == flight {
+		return v.Entry
+	}
+	return nil
 }
 
 // mayPassForSuccess reports whether a client may have been told that its command is carried out. It is

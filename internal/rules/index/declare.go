@@ -38,7 +38,7 @@ func (c *Stray) prepare(s *state, party string) step {
 		if v := publish(s, r.entry); v != nil {
 			return v
 		}
-		return &Verdict{Outcome: Done, Entry: settle(r, e, nil, why)}
+		return &Verdict{Outcome: Done, Entry: settle(r, s.nameDeclaration(e, c.Nonce), nil, why)}
 	})
 }
 
@@ -183,7 +183,7 @@ func (c *Recover) prepare(s *state, party string) step {
 		if r.entry.State == Activated && len(s.hazards[c.ID]) == 0 {
 			return &Verdict{Outcome: Repeated}
 		}
-		return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byWord)}
+		return &Verdict{Outcome: Done, Entry: s.follow(r, s.nameDeclaration(e, [16]byte{}), nil, byWord)}
 	})
 }
 

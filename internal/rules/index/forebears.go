@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -38,6 +39,30 @@ func (e *Entry) Succeeds(was *Entry) (later, known bool) {
 	known = !was.former && e.Version-was.Version <= uint64(len(e.Forebears)/forebearBytes)
 	return !known, known
 }
+
+// keptDeclarations is how many of its declarations a flight remembers.
+const keptDeclarations = 16
+
+// nameDeclaration notes a declaration in the version of a flight that it makes. Two branches of the log can each
+// have a declaration at one Seq, so an alarm is named by its random nonce too. Two recoveries there are alike.
+func (s *state) nameDeclaration(e *Entry, nonce [16]byte) *Entry {
+	if s.version() >= 5 {
+		name := newToken(nonce, s.seq)
+		e.declarations = append([]uint64{binary.LittleEndian.Uint64(name[:])}, e.declarations[:min(len(e.declarations), keptDeclarations-1)]...)
+	}
+	return e
+}
+
+// LastDeclaration returns the name of a flight's last declaration, or 0. Version 4 named none.
+func (e *Entry) LastDeclaration() uint64 {
+	if len(e.declarations) == 0 {
+		return 0
+	}
+	return e.declarations[0]
+}
+
+// HadDeclaration reports whether a name is that of one of a flight's recent declarations.
+func (e *Entry) HadDeclaration(name uint64) bool { return slices.Contains(e.declarations, name) }
 
 // LastAlarm returns the Seq of the last command that declared a flight's state or found it off nominal, or 0.
 func (e *Entry) LastAlarm() uint64 { return max(e.DeclaredIn, e.alarmed) }

@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
@@ -32,7 +33,7 @@ func withAssurance(serve Handler) Handler {
 // answerReservation answers with an entry that the call has seen in the index, unless the call failed with err.
 func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry, err error) error {
 	if err != nil {
-		return err
+		return c.orUndone(ctx, err)
 	}
 	certified, err := c.lineage.Certified(ctx, e)
 	if err != nil && c.route.ReadsIndex { // A read has no outcome to be unknown.
@@ -40,8 +41,47 @@ func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry
 	} else if err != nil {
 		return err
 	}
+	undone, err := c.tellRaw(ctx, e, certified)
+	if err != nil {
+		return err
+	}
 	c.beginVersion(status, e)
 	c.out = AppendReservation(c.out, e)
-	c.out = append(appendAssurance(c.out[:len(c.out)-1], certified), '}')
+	c.out = appendAssurance(c.out[:len(c.out)-1], certified)
+	if undone {
+		c.out = append(c.out, `,"undone":true`...)
+	}
+	c.out = append(c.out, '}')
 	return nil
+}
+
+// tellRaw notes what a write's owner is told of a raw entry, and reports whether an earlier answer about it stays undone.
+func (c *Call) tellRaw(ctx context.Context, e *index.Entry, certified bool) (undone bool, err error) {
+	if e.Source != index.FromRaw {
+		return false, nil
+	}
+	answers, answer := c.lineage.RawAnswers(), provider.AnswerOf(e)
+	if c.route.Class == Read {
+		return answers.Undone(ctx, answer.Subject)
+	}
+	if isAdmission := c.Request.PathValue("reservation") != ""; isAdmission { // It does not put back a plan that was undone.
+		if undone, err := answers.Undone(ctx, answer.Subject); err != nil {
+			return false, replica.ErrUnknown
+		} else if undone {
+			return true, nil
+		}
+	}
+	return false, answers.Tell(ctx, answer, certified)
+}
+
+// orUndone passes on a call's error, unless that is a 404 for an entry that a fork has taken away.
+func (c *Call) orUndone(ctx context.Context, failure error) error {
+	id, err := index.ParseID(c.id())
+	if err != nil || Problem(failure).Status != http.StatusNotFound {
+		return failure
+	}
+	if undone, _ := c.lineage.RawAnswers().Undone(ctx, provider.Subject{Entry: id}); undone { // In doubt, the plain 404 is still true.
+		return provider.ErrEntryUndone
+	}
+	return failure
 }

@@ -66,11 +66,11 @@ func TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid(t *testing.T) {
 
 // direct returns a node on simulated time, and a function that hands it a request.
 func direct(t *testing.T) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
-	return directIn(t, providertest.Options{})
+	return directAt(t, providertest.New(t, providertest.Options{}))
 }
 
-func directIn(t *testing.T, o providertest.Options) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
-	n := providertest.New(t, o).Node("alpha-1")
+func directAt(t *testing.T, pool *providertest.Pool) (*providertest.Node, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder) {
+	n := pool.Node("alpha-1")
 	server := New(Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 	return n, func(method, path string, header http.Header, body any) *httptest.ResponseRecorder {
 		text, err := json.Marshal(body)
@@ -187,7 +187,7 @@ func TestAKeyThatBeginsWithTwoNumbersWrites(t *testing.T) {
 func TestAKeyThatVersion4DatedNeverAppliesTwice(t *testing.T) {
 	for _, version := range []versions.Pool{4, 5} {
 		synctest.Test(t, func(t *testing.T) {
-			_, do := directIn(t, atVersion(version))
+			_, do := directAt(t, providertest.New(t, atVersion(version)))
 			change := func(key string, plan client.FlightRequest) *httptest.ResponseRecorder {
 				return do("PUT", "/v1/flights/f", http.Header{"If-Match": {"*"}, client.KeyHeader: {key}}, plan)
 			}

@@ -1184,6 +1184,7 @@ components:
             required: [zones, edition]
             properties:
               edition: {type: string, description: "The set's edition: the new one, or for a dry run the one in force."}
+              undone: {type: boolean, description: "On a dry run: the pool has undone the set's last import, so send it again."}
               assurance: {$ref: "#/components/schemas/Assurance"}
               zones:
                 type: array
@@ -1432,7 +1433,7 @@ components:
         reservation: {type: string, format: uuid, description: "On a hazard, the flight that it is about."}
         volumes: {$ref: "#/components/schemas/Volumes"}
         assurance: {$ref: "#/components/schemas/Assurance"}
-        undone: {type: boolean, description: "In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again."}
+        undone: {type: boolean, description: "In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again. On a restriction or raw reservation that is read at its provider: the same of its last write."}
         authority: {type: string, description: The authority of the charter that published a restriction.}
         reason: {type: string, description: A restriction's.}
         zone: {type: string, description: The geozone that a restriction was imported from.}

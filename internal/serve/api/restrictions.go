@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/compact"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -140,19 +142,25 @@ func (s *Server) importer() Handler {
 		if err := c.lease.settle(); err != nil { // The import checks the credential from here on, since a switch must not be cut off.
 			return err
 		}
+		lineage, set := s.provider.Lineage(), provider.Subject{Authority: work.Authority(), Set: c.id()}
 		if dry {
 			done, err := work.Try(watched, c.lease.check, file)
+			if err == nil {
+				done.Undone, err = lineage.RawAnswers().Undone(watched, set)
+			}
 			if err != nil {
 				return err
 			}
 			return c.JSON(http.StatusOK, done)
 		}
-		lineage := s.provider.Lineage()
 		done, err := work.Run(watched, c.lease.check, file)
 		if err != nil {
 			return err
 		}
 		certified, err := lineage.AllCertified()
+		if edition, _ := strconv.ParseUint(done.Edition, 10, 64); err == nil {
+			err = lineage.RawAnswers().Tell(watched, provider.RawAnswer{Subject: set, Place: edition}, certified)
+		}
 		if err != nil {
 			return err
 		}

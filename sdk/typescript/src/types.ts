@@ -358,7 +358,7 @@ export interface components {
             reservation?: string;
             volumes: components["schemas"]["Volumes"];
             assurance?: components["schemas"]["Assurance"];
-            /** @description In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again. */
+            /** @description In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again. On a restriction or raw reservation that is read at its provider: the same of its last write. */
             undone?: boolean;
             /** @description The authority of the charter that published a restriction. */
             authority?: string;

@@ -73,7 +73,8 @@ class Reservation(BaseModel):
 
     undone: bool | None = None
     """In the list and stream of custody: the pool has undone the custodian's last declaration,
-    so make it again.
+    so make it again. On a restriction or raw reservation that is read at its provider: the
+    same of its last write.
     """
     zone: str | None = None
     """The geozone that a restriction was imported from."""

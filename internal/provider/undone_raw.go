@@ -1,0 +1,263 @@
+package provider
+
+// This file makes sure that an authority or a provider learns when the pool undoes a restriction, a raw reservation or an import.
+//
+// An authority is told `majority` of a restriction, and a fork then undoes it. The sky is open, and the restriction
+// reads like one that never was. So the book notes each such answer before it is given. Once a fresh index lacks what
+// a note says, that entry or set reads `undone` until its owner writes it again. A healthy pool writes no note.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const answeredPrefix = "answered/"
+
+// ErrEntryUndone takes the place of a plain 404 for an entry that a fork has taken away.
+var ErrEntryUndone = failure(http.StatusNotFound, "undone",
+	"the pool has undone this, since only a bare majority held it, and its sky is open; put it again if it is still needed")
+
+// Subject is what a raw write is about: an entry, or else an authority's set of geozones.
+type Subject struct {
+	Entry     index.ID `json:"entry,omitzero"`
+	Authority string   `json:"authority,omitzero"`
+	Set       string   `json:"set,omitzero"`
+}
+
+func (s Subject) noteName() string {
+	if s.Set != "" {
+		return answeredPrefix + index.ImportedID(s.Authority, s.Set).String() + "/set"
+	}
+	return answeredPrefix + s.Entry.String()
+}
+
+// RawAnswer is what a raw write's owner is told.
+type RawAnswer struct {
+	Subject
+	// Place is the entry's cursor, or the set's edition.
+	Place uint64 `json:"place"`
+	// Token and Expires are those of a live entry, and zero for one that was removed.
+	Token   string `json:"token,omitzero"`
+	Expires int64  `json:"expires,omitzero"`
+}
+
+// AnswerOf returns the answer that shows a version of a raw entry.
+func AnswerOf(e *index.Entry) RawAnswer {
+	answer := RawAnswer{Subject: Subject{Entry: e.ID, Authority: e.Authority}, Place: decidedAt(e)}
+	if !e.State.Closed() {
+		answer.Token, answer.Expires = e.Token.String(), e.Expires
+	}
+	return answer
+}
+
+// answerNote is the last `majority` answer about a subject.
+type answerNote struct {
+	RawAnswer
+	// Basis names the branch that had it.
+	Basis  attempts.Basis `json:"basis"`
+	Undone bool           `json:"undone,omitzero"`
+	// stored is the note as it was read, or nil if there is none.
+	stored []byte
+}
+
+// RawAnswers keeps those notes, for one request or duty.
+type RawAnswers struct{ h Lineage }
+
+// RawAnswers returns the keeper for what is seen in this lineage.
+func (h Lineage) RawAnswers() RawAnswers { return RawAnswers{h} }
+
+// Tell comes before an answer to a write that states the whole of its subject. It lifts any flag.
+func (r RawAnswers) Tell(ctx context.Context, answer RawAnswer, certified bool) error {
+	p := r.h.p
+	if p.book.PoolVersion() < 5 {
+		return nil
+	}
+	wait := attempts.DutyTimeout
+	removes := answer.Set == "" && answer.Token == ""
+	if removes { // It can do without the book, since to undo it only holds more sky.
+		wait = optionalWriteWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	err := book.ErrCondition
+	for errors.Is(err, book.ErrCondition) {
+		err = r.tellOnce(ctx, answer, certified)
+	}
+	if err != nil && !removes {
+		return unknownOutcome()
+	}
+	return nil
+}
+
+func (r RawAnswers) tellOnce(ctx context.Context, answer RawAnswer, certified bool) error {
+	p := r.h.p
+	was, err := r.read(answer.Subject)
+	if err != nil || was.stored == nil && certified {
+		return err
+	}
+	note := answerNote{RawAnswer: answer, Basis: attempts.BasisAt(p.log, p.index.Seq()), stored: was.stored}
+	if was.stored != nil {
+		overtaken := was.Place >= answer.Place && r.stands(was)
+		if !r.shows(answer) || overtaken { // This may be the repeat of an older call.
+			return nil
+		}
+	}
+	if certified {
+		return r.drop(ctx, was)
+	}
+	return r.put(ctx, note)
+}
+
+// Undone reports whether the pool has undone the last answer about a subject.
+func (r RawAnswers) Undone(ctx context.Context, subject Subject) (bool, error) {
+	note, err := r.read(subject)
+	if err != nil {
+		return false, unavailable(theBook, err)
+	}
+	return r.isUndone(ctx, note)
+}
+
+func (r RawAnswers) isUndone(ctx context.Context, note answerNote) (bool, error) {
+	if note.stored == nil || r.stands(note) {
+		return false, nil
+	}
+	if err := r.h.p.Fresh(ctx); err != nil { // The note may be newer than the local index.
+		return false, err
+	}
+	undone := !r.stands(note)
+	if r.h.ended() {
+		return false, unavailable(thePool, errIndexReplaced)
+	}
+	return undone, nil
+}
+
+// shows reports whether the local index holds just what an answer says.
+func (r RawAnswers) shows(answer RawAnswer) bool {
+	x := r.h.p.index
+	if answer.Set != "" {
+		return x.SetEdition(answer.Authority, answer.Set).Since == answer.Place
+	}
+	if e := x.Get(answer.Entry); e != nil {
+		return e.Token.String() == answer.Token
+	}
+	return answer.Token == ""
+}
+
+// stands reports whether the local index holds what a note says, or what has followed from it.
+func (r RawAnswers) stands(note answerNote) bool {
+	p := r.h.p
+	switch seq := note.Basis.Seq(); {
+	case r.shows(note.RawAnswer):
+		return true
+	case seq > p.index.Seq():
+		return false
+	case attempts.BasisAt(p.log, seq) != 0:
+		return attempts.BasisAt(p.log, seq) == note.Basis
+	}
+	return !note.Undone && r.hasMovedOn(note.RawAnswer)
+}
+
+// hasMovedOn is for a node that has forgotten the log's hash at an answer. It reports whether something later explains why that does not show.
+func (r RawAnswers) hasMovedOn(answer RawAnswer) bool {
+	p := r.h.p
+	if answer.Set != "" {
+		return p.index.SetEdition(answer.Authority, answer.Set).Since > answer.Place
+	}
+	if e := p.index.Get(answer.Entry); e != nil {
+		return e.Granted > answer.Place
+	}
+	removed := p.removed(answer.Entry)
+	return answer.Expires <= p.index.Now() || removed != nil && removed.Cursor >= answer.Place
+}
+
+func (r RawAnswers) read(subject Subject) (answerNote, error) {
+	value, found, err := r.h.p.book.Get(records.NoteKey(subject.noteName()))
+	if !found {
+		return answerNote{}, err
+	}
+	return decodeAnswer(value)
+}
+
+func decodeAnswer(value []byte) (answerNote, error) {
+	note := answerNote{stored: slices.Clone(value)}
+	err := json.Unmarshal(value, &note)
+	return note, err
+}
+
+func (r RawAnswers) put(ctx context.Context, note answerNote) error {
+	value, _ := json.Marshal(note) // It cannot fail.
+	return r.replace(ctx, note, book.Txn{Puts: records.Note(note.noteName(), value, r.h.p.index.Present())})
+}
+
+func (r RawAnswers) drop(ctx context.Context, note answerNote) error {
+	return r.replace(ctx, note, book.Txn{Deletes: []string{records.NoteKey(note.noteName())}})
+}
+
+// replace applies txn, if the book still has the note that was read and the lineage has not ended.
+func (r RawAnswers) replace(ctx context.Context, read answerNote, txn book.Txn) error {
+	if r.h.ended() {
+		return errIndexReplaced
+	}
+	txn.Urgent, txn.Conditions = true, []book.Condition{book.Unchanged(records.NoteKey(read.noteName()), read.stored)}
+	return r.h.p.book.Do(ctx, txn)
+}
+
+// rawReviewer returns a duty that passes over the notes. It logs and marks each loss, and drops each note that is certified.
+// While the pool cannot certify, it passes over them only once in each lineage.
+func rawReviewer(p *Provider) dutyStep {
+	var reviewed, begun Lineage
+	after := ""
+	return func(ctx context.Context) (bool, error) {
+		r, seen := p.Lineage().RawAnswers(), p.index.Seq()
+		certified := p.log.IsCertified(math.MaxUint64)
+		if after == "" {
+			begun = r.h
+		}
+		if !certified && reviewed == r.h {
+			return false, nil
+		}
+		note, key, err := r.next(after)
+		if err != nil {
+			return false, err
+		} else if key == "" {
+			after, reviewed = "", begun
+			return false, nil
+		}
+		switch undone, failure := r.isUndone(ctx, note); {
+		case failure != nil:
+			return false, failure
+		case undone && !note.Undone:
+			p.logger.Warn("the pool has undone a restriction, a raw reservation or an import", "reservation", note.Entry, "authority", note.Authority, "set", note.Set)
+			note.Undone = true
+			err = r.put(ctx, note)
+		case !undone && certified && note.Basis.Seq() <= seen:
+			err = r.drop(ctx, note)
+		}
+		if err != nil && !errors.Is(err, book.ErrCondition) {
+			return false, err
+		}
+		after = key
+		return true, nil
+	}
+}
+
+// next returns the first note whose key is after another, or no key.
+func (r RawAnswers) next(after string) (note answerNote, key string, err error) {
+	notes := book.Prefix(records.NoteKey(answeredPrefix))
+	var damage error
+	err = r.h.p.book.Scan(notes.After(max(after, notes.Start)), func(found string, value []byte) bool {
+		key = found
+		note, damage = decodeAnswer(value)
+		return false
+	})
+	return note, key, errors.Join(err, damage)
+}

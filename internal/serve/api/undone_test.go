@@ -1,0 +1,139 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// weakPool is a pool on simulated time, with a way to send requests in its provider's name.
+type weakPool struct {
+	*providertest.Pool
+	// says reports whether an answer, which must have the status, says `undone`.
+	says func(status int, method, path, ifMatch string, body any) bool
+}
+
+// eachMemory runs a test at a node that knows the log's hashes, and at one that calls settle and so forgets them.
+func eachMemory(t *testing.T, test func(t *testing.T, p weakPool, settle func())) {
+	for _, forgets := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := providertest.New(t, providertest.Options{})
+			n, do := directAt(t, pool)
+			require.NoError(t, n.Book.PassGate(t.Context(), 5))
+			time.Sleep(2 * time.Second)
+			says := func(status int, method, path, ifMatch string, body any) bool {
+				t.Helper()
+				header := http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}}
+				if ifMatch != "" {
+					header.Set("If-Match", ifMatch)
+				}
+				answer := do(method, path, header, body)
+				require.Equal(t, status, answer.Code, answer.Body.String())
+				return strings.Contains(answer.Body.String(), `"undone"`)
+			}
+			test(t, weakPool{pool, says}, func() {
+				if time.Sleep(time.Second); forgets {
+					pool.ForgetBranches()
+				}
+				time.Sleep(20 * time.Second)
+			})
+		})
+	}
+}
+
+func volumesFromNow(number int) any { return map[string]any{"volumes": fromNow(number).Volumes} }
+
+func TestAnUndoneRestrictionOrRawReservationIsFlaggedUntilItIsWrittenAgain(t *testing.T) {
+	const added, changed, removed, kept = lateUUID, otherUUID, "11111111-1111-4111-8111-111111111111", "22222222-2222-4222-8222-222222222222"
+	for _, kind := range []string{"/v1/restrictions/", "/v1/reservations/"} {
+		eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+			flagged := func(status int, id string) bool { return p.says(status, "GET", "/v1/reservations/"+id, "", nil) }
+			for i, id := range []string{changed, removed, kept} {
+				p.says(201, "PUT", kind+id, "", volumesFromNow(i))
+			}
+			write := func() {
+				require.False(t, p.says(201, "PUT", kind+added, "", volumesFromNow(4)))
+				require.False(t, p.says(200, "PUT", kind+changed, "*", volumesFromNow(5)))
+				require.False(t, p.says(200, "DELETE", kind+removed, "", nil))
+				settle()
+				require.Equal(t, []bool{false, false, false}, []bool{flagged(200, added), flagged(200, changed), flagged(404, removed)})
+			}
+			p.Weaken()
+			write()
+			p.Undo()
+			settle()
+			require.Equal(t, []bool{true, true, true, false}, []bool{flagged(404, added), flagged(200, changed), flagged(200, removed), flagged(200, kept)})
+			require.True(t, p.says(404, "DELETE", kind+added, "", nil))
+			write()
+		})
+	}
+}
+
+func TestAnAdmissionLiftsNoFlag(t *testing.T) {
+	eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+		const path = "/v1/restrictions/" + lateUUID
+		p.says(201, "PUT", path, "", volumesFromNow(0))
+		p.Weaken()
+		p.says(200, "PUT", path, "*", volumesFromNow(1))
+		p.Undo()
+		settle()
+		require.True(t, p.says(200, "PUT", path+"/admits/"+otherUUID, "", nil))
+		require.True(t, p.says(200, "GET", "/v1/reservations/"+lateUUID, "", nil))
+	})
+}
+
+func TestAnUndoneImportIsFlaggedUntilTheNext(t *testing.T) {
+	eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+		file := json.RawMessage(zonesOver(0, 1))
+		flagged := func() bool { settle(); return p.says(200, "PUT", "/v1/geozones/land?dry_run=true", "", file) }
+		p.Weaken()
+		p.says(200, "PUT", "/v1/geozones/land", "", file)
+		require.False(t, flagged())
+		p.Undo()
+		require.True(t, flagged())
+		p.says(200, "PUT", "/v1/geozones/land", "", file)
+		require.False(t, flagged())
+	})
+}
+
+func TestOnlyABareMajorityPastTheGateKeepsNotesOfRawAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := providertest.New(t, providertest.Options{})
+		n, do := directAt(t, pool)
+		notesAfter := func(change func()) (notes int) {
+			change()
+			header := http.Header{"Authorization": {"Bearer " + n.Credentials.Provider}}
+			require.Equal(t, 201, do("PUT", "/v1/restrictions/"+uuid.NewString(), header, volumesFromNow(0)).Code)
+			time.Sleep(30 * time.Second)
+			require.NoError(t, n.Book.Scan(book.Prefix(records.NoteKey("answered/")), func(string, []byte) bool { notes++; return true }))
+			return notes
+		}
+		require.Zero(t, notesAfter(pool.Weaken))
+		require.Equal(t, 1, notesAfter(func() { require.NoError(t, n.Book.PassGate(t.Context(), 5)) }))
+		require.Zero(t, notesAfter(pool.Certify))
+	})
+}
+
+func TestKnownIssueUndoneTermsAreNotFlagged(t *testing.T) {
+	var flagged bool
+	eachMemory(t, func(_ *testing.T, p weakPool, settle func()) {
+		p.Weaken()
+		p.says(200, "PUT", "/v1/terms", "", map[string]any{"closures": []client.Closure{{BelowPriority: 50}}})
+		p.Undo()
+		settle()
+		flagged = p.says(200, "GET", "/v1/terms", "", nil)
+	})
+	known.Issue(t, flagged, "undone terms read like those that were never put")
+}
