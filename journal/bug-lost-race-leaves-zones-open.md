@@ -18,3 +18,5 @@
 **Cost.** A 412 no longer means that nothing changed. If the loser is the older file, it closes again what the newer has lifted, and flags flights there, until somebody imports again. A version beside a zone admits nobody. A switch is 17 bytes longer.
 
 **Test.** `restrictions.TestAnImportThatLosesARaceStillClosesItsSky` and the two after it. `TestAnOlderImportUndoesNoLaterChange` still demands every zone of the later change exactly, and at version 5 now also the loser's. Fault runs demand the same through `check.JudgeEditions`, and now repeat imports whose answers were lost.
+
+Two fault runs then reported an import that got 200, and its repeat 412. The Go client asks a node for signs of life during a slow import, and the rig had taken that 200 for the import's lost answer. It now loses only the answer to a try with a basis.

@@ -75,7 +75,11 @@ func (h holding) RoundTrip(r *http.Request) (*http.Response, error) {
 		hold()
 	}
 	answer, err := h.RoundTripper.RoundTrip(r)
-	if unheard, ok := r.Context().Value(deafKey{}).(*int); ok && err == nil && answer.StatusCode != http.StatusTooEarly {
+	// In a call's context the client also asks for a basis, and for signs of life. Their answers are not the call's.
+	if basis := r.Header.Get(client.BasisHeader); err != nil || basis == "" || basis == "0" {
+		return answer, err
+	}
+	if unheard, ok := r.Context().Value(deafKey{}).(*int); ok && answer.StatusCode != http.StatusTooEarly {
 		*unheard = answer.StatusCode
 		return nil, errors.Join(errors.New("the answer was lost"), answer.Body.Close())
 	}
