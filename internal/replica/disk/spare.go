@@ -15,6 +15,11 @@ package disk
 //   - Otherwise part of the copy was never written, so the sync did not end, and nothing was promised.
 //
 // Bytes that do not fit the spare are synced first. An empty copy then vouches for them, with a second sync.
+//
+// A lost sector of the records, beside a sector of the copy that has gone back, looks just like the last case. Other
+// nodes make up for that, as for any old disk. A log with no other node syncs twice, and the second sync writes a
+// receipt to the spare's last page: more sectors of the same copy, which only a sync that had ended can have left.
+//
 // journal/one-sync.md has the designs that lost.
 
 import (
@@ -66,12 +71,34 @@ func (s spare) appendCopy(b, content []byte, end, leastBytes, salt uint32) []byt
 	sectors := (uint32(len(content)) + pieceBytes - 1) / pieceBytes
 	pages := (max(sectors*sectorBytes, leastBytes) + systemPageBytes - 1) / systemPageBytes
 	for at := s.from; at < min(s.to, s.from+pages*systemPageBytes); at += sectorBytes {
-		start, n := len(b), min(len(content), pieceBytes)
-		for _, field := range [...]uint32{0, s.from, s.to, from, end} {
-			b = le.AppendUint32(b, field)
-		}
-		b, content = append(append(b, content[:n]...), zeros[:pieceBytes-n]...), content[n:]
-		le.PutUint32(b[start:], checked.Sum(salt^at, b[start+4:]))
+		n := min(len(content), pieceBytes)
+		b, content = s.appendPiece(b, content[:n], span{from, end}, at, salt), content[n:]
+	}
+	return b
+}
+
+// appendPiece appends the sector that belongs at an offset.
+func (s spare) appendPiece(b, content []byte, copied span, at, salt uint32) []byte {
+	start := len(b)
+	for _, field := range [...]uint32{0, s.from, s.to, copied.from, copied.to} {
+		b = le.AppendUint32(b, field)
+	}
+	b = append(append(b, content...), zeros[:pieceBytes-len(content)]...)
+	le.PutUint32(b[start:], checked.Sum(salt^at, b[start+4:]))
+	return b
+}
+
+// leavesReceipt reports whether a copy of some size leaves the last page free.
+func (s spare) leavesReceipt(sizeBytes uint32) bool {
+	pages := s.sizeBytes() / systemPageBytes
+	return pages >= 2 && spare{span{0, (pages - 1) * systemPageBytes}}.fits(sizeBytes)
+}
+
+func (s spare) receiptAt() uint32 { return s.to - systemPageBytes }
+
+func (s spare) appendReceipt(b []byte, copied span, salt uint32) []byte {
+	for at := s.receiptAt(); at < s.to; at += sectorBytes {
+		b = s.appendPiece(b, nil, copied, at, salt)
 	}
 	return b
 }
@@ -82,6 +109,10 @@ type piece struct {
 	copied  span   // what the whole copy is of
 	place   uint32 // among the spare's sectors
 	content []byte
+}
+
+func (p piece) isReceiptFor(copied span) bool {
+	return p.copied == copied && p.spare.leavesReceipt(copied.sizeBytes()) && p.spare.from+p.place*sectorBytes >= p.spare.receiptAt()
 }
 
 // decodePiece reads the sector at an offset of a segment, if it was written there with this salt.
@@ -127,12 +158,13 @@ func readSegment(data []byte, salt uint32) segmentData {
 	if len(pieces) == 0 || pieces[0].place >= systemPageBytes/sectorBytes {
 		return d // Only the spare's first page is written by every sync.
 	}
+	ended := slices.ContainsFunc(pieces, func(p piece) bool { return p.isReceiptFor(d.copied) })
 	needed := (d.copied.sizeBytes() + pieceBytes - 1) / pieceBytes
 	pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.place >= needed })
 	sound := uint32(len(pieces))
 	d.pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.copied != d.copied })
 	d.promised = d.copied.to
-	if sound == needed && uint32(len(d.pieces)) < needed { // The sync did not end.
+	if !ended && sound == needed && uint32(len(d.pieces)) < needed { // The sync did not end.
 		d.promised = d.copied.from
 	}
 	return d

@@ -22,12 +22,16 @@ type lastSync struct {
 	earlier int
 	// The sectors that hold the new records, and those that hold their copy.
 	records, copies []int
+	receipt         []int // the spare's last page
 }
 
 // eachSync appends entries of many sizes and alignments, some of them after an unsynced one.
-func eachSync(t *testing.T, try func(lastSync)) {
+func eachSync(t *testing.T, try func(lastSync)) { eachSyncOf(t, false, try) }
+
+func eachSyncOf(t *testing.T, onlyDisk bool, try func(lastSync)) {
 	fs, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
 	s := open(t, fs, Options{})
+	s.SetOnly(onlyDisk)
 	fill(t, s, 1)
 	log := []Entry{entryAt(1)}
 	for i := range effort.Pick(12, 60, 400) {
@@ -45,6 +49,9 @@ func eachSync(t *testing.T, try func(lastSync)) {
 		}
 		for n := 0; n*pieceBytes < int(s.tail.end)-from; n++ {
 			c.copies = append(c.copies, int(s.tail.spare.from)/sectorBytes+n)
+		}
+		for at := s.tail.spare.receiptAt(); at < s.tail.spare.to; at += sectorBytes {
+			c.receipt = append(c.receipt, int(at/sectorBytes))
 		}
 		try(c)
 	}
@@ -209,4 +216,29 @@ func TestAnAppendTakesOneSyncIfItFitsTheSpareAndIsVouchedForIfNot(t *testing.T) 
 		clear(sector(data, int(s.tail.end-1)/sectorBytes))
 		c.requireNoSilentLoss(t, data, len(c.log), step.sizeBytes)
 	}
+}
+
+// without returns the segment with some sectors as they were before the sync.
+func (c lastSync) without(sectors ...[]int) []byte {
+	data := slices.Clone(c.after)
+	for _, n := range slices.Concat(sectors...) {
+		c.harms()["stale"](data, n)
+	}
+	return data
+}
+
+func TestAnOnlyDiskTellsALostSectorAndAStaleCopyFromATear(t *testing.T) {
+	t.Parallel()
+	eachSyncOf(t, true, func(c lastSync) {
+		c.requireNoSilentLoss(t, c.without(c.records[:1], c.copies[:1]), len(c.log))
+		c.requireNoSilentLoss(t, c.without(c.records, c.copies, c.receipt[1:]), len(c.log))
+		for _, lost := range [][]int{c.records, c.copies, c.receipt, c.receipt[1:]} {
+			count, err := c.shown(t, c.without(lost))
+			require.NoError(t, err)
+			require.Len(t, c.log, count)
+		}
+		count, err := c.shown(t, c.without(c.records[:1], c.copies[:1], c.receipt))
+		require.NoError(t, err, "the power failed in the first sync")
+		require.GreaterOrEqual(t, count, c.earlier)
+	})
 }

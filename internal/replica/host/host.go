@@ -142,6 +142,7 @@ func Replay(store *disk.Store, after ledger.Point, visit func(*ledger.Entry) err
 // After a failure nobody knows what the disk holds, since a repeated sync can succeed
 // with the data gone. So the mark goes, and the node recovers as after a loss of power.
 func (h *Host) Write(writes []core.Write) error {
+	h.store.SetOnly(h.Ledger.HasOneNode())
 	err := h.write(writes)
 	if err != nil {
 		h.syncedMark = nil

@@ -115,6 +115,12 @@ func (l *Ledger) View() View {
 	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf, PoolVersion: l.gate.PoolVersion()}
 }
 
+// HasOneNode reports whether the present roster lists just one. It is safe on any goroutine.
+func (l *Ledger) HasOneNode() bool {
+	parties := l.roster.Load().Parties
+	return len(parties) == 1 && len(parties[0].Nodes) == 1
+}
+
 func (l *Ledger) sessionOf(node string) uint64 {
 	l.sessionsMu.RLock()
 	defer l.sessionsMu.RUnlock()
