@@ -59,7 +59,7 @@ A run that fails keeps the nodes' disks and logs, its history and its report.`,
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long faults go on")
 	flags.StringVar(&config.Scenario, "scenario", "peak", "the benchmark scenario to run beside the contended flights")
 	flags.Float64Var(&config.Scale, "scale", 0.02, "the scenario's share of Larkmoor's peak; 0 for none")
-	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
+	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultChoices(), ", "))
 	flags.StringVar(&config.Pool.Dir, "dir", "", "a new folder for the pool, kept afterwards (default: a temporary one)")
 	flags.IntVar(&config.Pool.Port, "port", 0, "the first port (default: free ones)")
 	flags.IntVar(&config.Pool.Nodes, "nodes", 3, "nodes for each provider")

@@ -148,16 +148,21 @@ func (c *cluster) rot(ctx context.Context) {
 	c.start(nodes...)
 }
 
-// upsetDisks makes disks fail, hang or crawl. It loses nothing that they hold, so it may strike any number.
-func (c *cluster) upsetDisks(ctx context.Context) {
-	nodes := c.side(ctx)
-	fault := oneOf(c.random, "read-error", "write-error", "sync-error", "hang", "slow "+c.between(20*time.Millisecond, 900*time.Millisecond).String())
-	c.journal.fault("give the disks of %v the fault %q", names(nodes), fault)
+// harmDisks gives disks a fault until the round ends.
+func (c *cluster) harmDisks(nodes []*pool.Node, fault string) {
 	for _, n := range nodes {
 		c.must(setFile(n, diskFile, fault))
 		delete(c.sound, n)
 		c.undo = append(c.undo, func() { c.must(setFile(n, diskFile, "")) })
 	}
+}
+
+// upsetDisks makes disks fail, hang or crawl. It loses nothing that they hold, so it may strike any number.
+func (c *cluster) upsetDisks(ctx context.Context) {
+	nodes := c.side(ctx)
+	fault := oneOf(c.random, "read-error", "write-error", "sync-error", "hang", "slow "+c.between(20*time.Millisecond, 900*time.Millisecond).String())
+	c.journal.fault("give the disks of %v the fault %q", names(nodes), fault)
+	c.harmDisks(nodes, fault)
 	if fault == "read-error" { // A node reads little but when it starts.
 		running := slices.DeleteFunc(nodes, func(n *pool.Node) bool { return c.killed[n] })
 		c.kill(running...)

@@ -67,19 +67,35 @@ func allKinds() []kind {
 	}
 }
 
-// FaultNames lists the kinds of fault.
-func FaultNames() (list []string) {
-	for _, k := range allKinds() {
+// namedKinds are drawn only if a run names them, so that every other run's seed keeps its faults.
+func namedKinds() []kind {
+	return []kind{
+		{"standby", (*cluster).moveToStandbyAndBack, untouchedPool},
+		{"bare-charter", (*cluster).governBareMajority, untouchedPool},
+	}
+}
+
+// FaultNames lists the kinds of fault that a run draws by default.
+func FaultNames() []string { return namesOf(allKinds()) }
+
+// FaultChoices lists every kind that a run may name.
+func FaultChoices() []string { return namesOf(slices.Concat(allKinds(), namedKinds())) }
+
+func namesOf(kinds []kind) (list []string) {
+	for _, k := range kinds {
 		list = append(list, k.name)
 	}
 	return list
 }
 
 func findKinds(wanted []string) ([]kind, error) {
-	if unknown := without(wanted, FaultNames()...); len(unknown) > 0 {
-		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultNames(), ", "))
+	if unknown := without(wanted, FaultChoices()...); len(unknown) > 0 {
+		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultChoices(), ", "))
 	}
-	return slices.DeleteFunc(allKinds(), func(k kind) bool { return len(wanted) > 0 && !slices.Contains(wanted, k.name) }), nil
+	if len(wanted) == 0 {
+		return allKinds(), nil
+	}
+	return slices.DeleteFunc(slices.Concat(allKinds(), namedKinds()), func(k kind) bool { return !slices.Contains(wanted, k.name) }), nil
 }
 
 // longHold is the least for which a round is kept that must show progress. Shorter ones heal in the midst of a recovery.

@@ -4,6 +4,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/rig/link"
 )
 
 // oldIndexDir, in a node's folder, holds an old copy of its index.
@@ -80,6 +83,62 @@ func (c *cluster) returnToBareMajority(ctx context.Context) {
 	c.kill(down...)
 	c.start(away...)
 	c.demandProgressOf(ctx, before, without(c.pool.Nodes, down...))
+}
+
+// moveToStandbyAndBack moves a minority of providers to other machines, in an outage from which one more seat stays away.
+// They then go back to the machines that they left, whose marks still vouch for their old indexes, and meet only that seat.
+func (c *cluster) moveToStandbyAndBack(ctx context.Context) {
+	if c.minority() == 0 {
+		return
+	}
+	ids, _ := c.someProviders(ctx, 1+c.minority())
+	away, movers := c.playing(ctx, votes, c.pool.NodesOf(ids[0])), c.nodesOf(ids[1:])
+	copyMachines := func(to, from string) {
+		for _, n := range movers {
+			c.must(errors.Join(replace(filepath.Join(n.Dir, to), filepath.Join(n.Dir, from)), disk.CopyMark(filepath.Join(n.Dir, to), filepath.Join(n.Dir, from))))
+			c.must(disk.RemoveMark(filepath.Join(n.Dir, from)))
+		}
+	}
+	c.journal.fault("stop every node; %v move to standby machines, and the seat %s stays away", ids[1:], away.Name)
+	c.damaged = c.pool.Nodes
+	c.kill(c.pool.Nodes...)
+	copyMachines(oldIndexDir, node.IndexDir)
+	c.reboot(without(c.pool.Nodes, away)...)
+	c.start(without(c.pool.Nodes, away)...)
+	await(ctx, 5*time.Second, func() bool { return c.votesAmong(ctx, movers) })
+	mirrors := without(c.pool.NodesOf(away.Provider), away)
+	c.kill(mirrors...) // before one of them takes the seat
+	pause(ctx, 3*time.Second)
+
+	c.journal.fault("stop every node; %v go back to their first machines, and meet only %s", ids[1:], away.Name)
+	c.kill(without(c.pool.Nodes, away)...)
+	copyMachines(node.IndexDir, oldIndexDir)
+	c.impair(func(from, to *pool.Node) link.Condition { // Those mirrors know of the move.
+		return link.Condition{Cut: from.Provider != to.Provider && (slices.Contains(mirrors, from) || slices.Contains(mirrors, to))}
+	})
+	c.start(c.nodesOf(ids)...)
+	pause(ctx, 5*time.Second)
+}
+
+// governBareMajority changes the charter while a minority of providers are killed, cut off one way, or have hung disks.
+func (c *cluster) governBareMajority(ctx context.Context) {
+	ids, nodes := c.someProviders(ctx, c.minority())
+	how := oneOf(c.random, "killed", "unheard", "deaf", "hung")
+	c.journal.fault("change the charter while %v are %s", ids, how)
+	switch how {
+	case "killed":
+		c.kill(nodes...)
+	case "hung":
+		c.harmDisks(nodes, "hang")
+	default:
+		mute := how == "unheard"
+		c.impair(func(from, to *pool.Node) link.Condition {
+			return link.Condition{Cut: slices.Contains(nodes, from) == mute && slices.Contains(nodes, to) != mute}
+		}, nodes...)
+	}
+	pause(ctx, c.between(0, 2*time.Second))
+	c.changeCharterAt(ctx, oneOf(c.random, without(c.providers, ids...)...))
+	c.lasting = true
 }
 
 // demandProgressOf demands that nodes clear flights although they have been restarted. The round's later faults demand nothing of them.

@@ -40,6 +40,14 @@ func TestChaosUnderLastingFaults(t *testing.T) {
 	require.Positive(t, min(result.Faults, result.Tiers, result.ProgressShown), "%v", result)
 }
 
+func TestChaosWhileABareMajorityChangesTheCharter(t *testing.T) {
+	effort.NeedsLong(t)
+	result, err := chaos.Run(t.Context(), chaos.Config{Seed: 1, Duration: 10 * time.Second, Faults: []string{"bare-charter"}, Binary: binary(t), Progress: t.Output()})
+	require.NoError(t, err)
+	require.True(t, result.OK(), "%v", result)
+	require.Positive(t, result.Faults, "%v", result)
+}
+
 // TestChaosScripts runs each scripted fault alone, with a seed on which v0.3.0 breaks a promise.
 func TestChaosScripts(t *testing.T) {
 	effort.NeedsLong(t)
