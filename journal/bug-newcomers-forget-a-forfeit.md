@@ -10,10 +10,8 @@
 
 Putting the removal in the signed state would also reach a node that has lost its disk. But the state cannot say whether the removal was certified, so every snapshot after a sound one would need a proof as well. That was not built.
 
-**What remains.** The forfeit is still forgotten if that one provider loses all its disks before a newcomer has joined, and its only rival lies.
-
-A forfeit also does not end a fork. Each side has voided or lost the other's keys, so no proof can pass between them, and both go on clearing as `majority`. Stopping one would take a message from removed nodes, as a successor's notice is. But then any two removed providers could stop the pool that had removed them, unless they showed a certified checkpoint, which a pair and a liar do not have.
+**Later.** That left [a lost disk](bug-lost-disk-forgets-a-forfeit.md), and [a fork that never ended](bug-fork-that-removes-its-other-side.md).
 
 **Cost.** A liar can make a newcomer withhold the tier, until two rivals have certified that far.
 
-**Test.** `TestALiarCannotHideAForfeitFromNewcomers`. `TestKnownIssueAForkThatRemovesItsOtherSideNeverEnds` and `TestKnownIssueALiarAndALostDiskEndTheForfeitOfAPoolOfTwo` show the rest.
+**Test.** `TestALiarCannotHideAForfeitFromNewcomers`.

@@ -74,6 +74,9 @@ func (n *node) followLog() *charter.Charter {
 	if changed {
 		n.saveStanding()
 	}
+	if n.removal.follow(log, certified && logged.Version >= n.charters.Present.Version) {
+		n.save(removalFile, n.removal.write)
+	}
 	if logged != n.applied {
 		n.applied = logged
 		recalled := n.trail.recall(logged)
@@ -93,6 +96,9 @@ func (n *node) adoptAndSave(c *charter.Charter) {
 	was := n.charters.Present.Provider(n.config.Provider)
 	if listed != nil && was != nil && p.Revision < was.Revision && !listed.Key.Equal(n.key.Public()) {
 		return
+	}
+	if n.removal.noteChange(n.charters.Present, c) {
+		n.save(removalFile, n.removal.write)
 	}
 	n.adopt(c)
 	n.save(CharterFile, func() error {

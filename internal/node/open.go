@@ -39,6 +39,12 @@ func (n *node) identify() (err error) {
 	if n.standing.Certified > n.charters.Present.Version { // An administrator has put back an old charter.
 		n.standing = charter.Standing{Certified: n.charters.Present.Version}
 	}
+	if n.removal, err = openRemovalNote(n.options.Dir); err != nil {
+		n.log.Warn("going on without the record of an uncertified removal", "error", err)
+	}
+	if n.dismissedParting, err = readParting(n.options.Dir); err != nil {
+		return err
+	}
 	listed, p := n.charters.Present.Node(n.config.Name)
 	if listed == nil || p.ID != n.config.Provider {
 		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
@@ -131,7 +137,7 @@ func (n *node) openIndex() (err error) {
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
-		ChangesRoster: index.Recharters, Removes: n.index.Removes,
+		ChangesRoster: index.Recharters, Removes: n.index.Removes, Rekeys: n.index.Rekeys, ForfeitedAt: n.removal.get().ForfeitedAt,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -82,6 +82,7 @@ type node struct {
 	closers []func() // run last to first
 
 	succession  *succession
+	removal     *removalNote
 	certificate *servedCertificate // nil for plain HTTP; it outlasts this life
 	tracer      trace.Tracer       // nil without a collector
 
@@ -94,6 +95,8 @@ type node struct {
 	knownCharter   atomic.Pointer[charter.Charter] // charters.Present, for any goroutine
 	freshCharter   atomic.Pointer[charter.Charter]
 	dropped        atomic.Pointer[replica.Alarm]
+
+	dismissedParting []string // the providers whose word of another pool does not count
 
 	mesh              *mesh.Mesh
 	census            *releases.Census
@@ -229,6 +232,7 @@ func (n *node) work(ctx context.Context) error {
 	defer listener.Close()
 	n.serveChanges()
 	n.background(n.heedNotices(n.charters.Present))
+	n.background(n.watchParting)
 	n.background(n.noteFreshCharter)
 	n.background(func(ctx context.Context) { n.witness.Serve(ctx, n.indexLog, n.bookLog) })
 	n.background(n.followCharter)

@@ -94,6 +94,9 @@ type Config struct {
 	// Removes, if set, returns the parties that a batch would take out of the roster if it were applied next. With
 	// it, a bare majority waits for slow seats that must certify their own removal. It must be safe on any goroutine.
 	Removes func(commands [][]byte) []string
+	// Rekeys, if set, returns the parties whose nodes' keys could change if any of some commands were applied next.
+	// With it, a forged claim to a seat costs no party its part in certifying. It needs ChangesRoster, and must be safe on any goroutine.
+	Rekeys func(commands [][]byte) []string
 	// Blame names a party that an administrator holds to have forked the log. It is then
 	// barred from leading, as if the fork had been proved.
 	Blame string
@@ -103,7 +106,9 @@ type Config struct {
 	// CertifiedRoster is the newest roster version that this node has seen certified. A log
 	// that lacks it has gone back, and the node refuses to serve from it.
 	CertifiedRoster uint64
-	Network         Network
+	// ForfeitedAt is the last Status.ForfeitedAt, as stored outside Dir. A rival may deny it to a node that has lost Dir.
+	ForfeitedAt uint64
+	Network     Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
 	// Witness, if set, lets a trusted log recover from reboots while one of its nodes is silent.

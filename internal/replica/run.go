@@ -58,6 +58,7 @@ type run struct {
 	wroteAt    time.Duration
 	encoded    []byte        // a buffer, which holds the last message
 	barriers   []*barrier    // by round
+	certified  ledger.Point  // as last kept beside the mark
 	applied    *ledger.Entry // the last that was reported as applied
 }
 
@@ -149,6 +150,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	if out.Undone {
 		u.r.tiers.announce(1)
 	}
+	u.keepCertified()
 	u.r.tiers.set(u.core.CertifiedThrough()) // first, so that no uncertified entry is applied while all counts as certified
 	u.dispatchWrites(out.Writes, t)
 	noteWaits(out, t)

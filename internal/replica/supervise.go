@@ -102,11 +102,12 @@ func (r *Replica) open(alarm *Alarm) error {
 		}
 		boot.Lacking = !trusted
 	}
-	boot.View.Position = r.position()
+	boot.View.Position, boot.Certified = r.position(), r.recallCertified()
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
-		ChangesRoster: r.cfg.ChangesRoster, Removes: r.cfg.Removes, BeatStep: cadence.Step, Witnessed: r.cfg.Witness != nil, AcceptLoss: r.cfg.AcceptLoss,
+		ChangesRoster: r.cfg.ChangesRoster, Removes: r.cfg.Removes, Rekeys: r.cfg.Rekeys, ForfeitedAt: r.cfg.ForfeitedAt,
+		BeatStep: cadence.Step, Witnessed: r.cfg.Witness != nil, AcceptLoss: r.cfg.AcceptLoss,
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)

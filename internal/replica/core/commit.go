@@ -44,6 +44,8 @@ type commitRule struct {
 	forfeitedAt uint64
 	// unsharedRemoval is the last such removal that this start has applied, until a rival calls it certified, or zero.
 	unsharedRemoval uint64
+	// recalled is what the last start had certified (commit_recall.go).
+	recalled ledger.Point
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
 }
@@ -55,12 +57,12 @@ func (cm *commitRule) checkInvariants() {
 }
 
 // start begins at the snapshot from which the machine was restored.
-func (cm *commitRule) start(stored *wire.State) {
-	cm.commit = cm.view.Applied.Index
+func (cm *commitRule) start(stored *wire.State, recalled ledger.Point) {
+	cm.commit, cm.recalled = cm.view.Applied.Index, recalled
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
 	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves, holdersHidden: true}
-	cm.memory.soundIn, cm.forfeitedAt = stored.SoundIn, stored.ForfeitedAt
+	cm.memory.soundIn, cm.forfeitedAt = stored.SoundIn, max(stored.ForfeitedAt, cm.ForfeitedAt)
 	cm.removals = removals{proof: stored.RemovalProof, words: map[string]*wire.Acknowledgement{}}
 	cm.excuses.until = map[uint64]uint64{}
 }
@@ -127,6 +129,7 @@ func (cm *commitRule) advanceCommit() {
 		return min(word.Index, word.certified)
 	}))
 	cm.commitTo(cm.permitted(cm.believed(func(p *peer) uint64 { return p.word.matched.Index }), cm.certified))
+	cm.recallCertified()
 	cm.learnPosition()
 	cm.learnForfeit()
 }

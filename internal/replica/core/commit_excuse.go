@@ -48,7 +48,7 @@ func (cm *commitRule) certifies() bool {
 // leavesToRivals reports whether this seat can certify only by the word of rivals, and they can give it.
 func (cm *commitRule) leavesToRivals() bool {
 	return cm.counts() && !cm.Notary.Trusted && !cm.certifies() &&
-		cm.believed(func(p *peer) uint64 { return one(cm.alive(p) && p.status.GetCertifies()) }) == 1
+		cm.believed(func(p *peer) uint64 { return one(cm.alive(p) && p.goneAt <= p.heardAt && p.status.GetCertifies()) }) == 1
 }
 
 // abstains reports whether a seat's node says that it cannot vote. When all start together
@@ -65,8 +65,19 @@ func (cm *commitRule) silent(seat ledger.Seat) bool {
 		return seat.Node != cm.Notary.Node
 	}
 	// A mirror does not listen to every seat, so their silence counts from when it got its vote.
-	unheard := cm.now-max(p.heardAt, cm.reads.begunAt, cm.excuses.votingSince) > cm.overdueAfter()
+	since := max(p.heardAt, cm.reads.begunAt, cm.excuses.votingSince)
+	unheard := cm.now-since > cm.overdueAfter() || p.goneAt > since
 	return unheard && (cm.now >= cm.election.quietUntil || p.heardAt == 0 || cm.now-p.heardAt > 4*cm.overdueAfter())
+}
+
+// noteSilences keeps a silent seat excused until it is heard. Two seats die, and the other three are slow. The timeout
+// then stretches to suit those three, and by that measure the dead would have been silent for too short a time.
+func (cm *commitRule) noteSilences() {
+	for _, seat := range cm.view.Seats.All() {
+		if p := cm.peers.byName[seat.Node]; p != nil && cm.silent(seat) {
+			p.goneAt = cm.now
+		}
+	}
 }
 
 func (cm *commitRule) beatExcuses() {
@@ -77,6 +88,7 @@ func (cm *commitRule) beatExcuses() {
 	if cm.Notary.Trusted || cm.raft == nil || cm.view.Roster.CertifiedOnly {
 		return
 	}
+	cm.noteSilences()
 	cm.joinSiblingsTerm()
 	for member, until := range x.until {
 		seat := cm.view.Seats.Find(func(s ledger.Seat) bool { return s.Member == member })

@@ -12,7 +12,7 @@ package core
 //
 // Invariants:
 //
-//   - A forfeit outlasts a restart and a rebuild. Only a log that is certified as far as the removal ends it.
+//   - A forfeit outlasts a restart, a rebuild and a lost disk. Only a log that is certified as far as the removal ends it.
 //   - A node that skips the removal, by a snapshot, takes the forfeit over from the peers that it believes.
 //   - A provider does not certify on once all its rivals have forfeited.
 

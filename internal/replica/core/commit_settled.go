@@ -16,7 +16,7 @@ package core
 //     nodes pass their own doubts on to each other.
 //
 // A liar can doubt anyone, and can make anyone doubt it. Either way the other four still certify.
-// As leader it can also forge a rival's claim, which is doubted unchecked, so that rival must then be united.
+// As leader it can also forge a rival's claim, which brings no doubt (commit_forged.go).
 // A doubt ends once the log is certified as far as the move, which is then in force or never can be.
 // commit_certify.go makes the count, and model/moves checks the rules.
 
@@ -176,10 +176,14 @@ func (cm *commitRule) doubtAll(moves []*wire.Doubt) (news bool) {
 }
 
 // doubtMovesAfter is for a node that drops the entries after an index. The write that drops them stores the doubts.
-func (cm *commitRule) doubtMovesAfter(kept uint64) { cm.doubtAll(cm.movesAfter(kept)) }
+func (cm *commitRule) doubtMovesAfter(kept uint64) {
+	cm.doubtAll(cm.withoutForged(cm.movesAfter(kept)))
+}
 
 // doubtEveryMove is for a node that gives up its whole log, and cannot tell what the next one shares with it.
-func (cm *commitRule) doubtEveryMove() (news bool) { return cm.doubtAll(cm.uncertifiedMoves()) }
+func (cm *commitRule) doubtEveryMove() (news bool) {
+	return cm.doubtAll(cm.withoutForged(cm.uncertifiedMoves()))
+}
 
 func (cm *commitRule) describeSettling(s *wire.Status) {
 	s.Doubts, s.ForfeitedAt = cm.settling.doubts, cm.standingForfeit()

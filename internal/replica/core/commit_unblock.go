@@ -31,6 +31,11 @@ func (st *seating) unblocksPool() bool {
 	return leader.commit.Index <= st.view.Applied.Index && leader.commit.Index < leader.held.Index
 }
 
+// awaitsFourthHolder reports whether a read would show entries that the charter lets nobody be told of yet.
+func (rd *reads) awaitsFourthHolder() bool {
+	return rd.view.Roster.CertifiedOnly && rd.certified < rd.commit
+}
+
 // unanswered is a command's result, which waits for its entry to be certified.
 type unanswered struct {
 	command

@@ -31,6 +31,8 @@ type Config struct {
 	Saved *ledger.Roster
 	// CertifiedRoster is the newest roster version that this node has seen certified, or zero.
 	CertifiedRoster uint64
+	// ForfeitedAt is the last Status.ForfeitedAt, as kept apart from the disk, or zero.
+	ForfeitedAt uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node, unless its disk is Lacking.
 	TrustDisk bool
 	// AcceptLoss lets the pool resume although this seat is one of a bare majority whose disks are Lacking.
@@ -41,6 +43,8 @@ type Config struct {
 	ChangesRoster func(command []byte) bool
 	// Removes returns the parties that a batch would take out of the roster if it were applied next. It may be nil (commit_removal.go).
 	Removes func(commands [][]byte) []string
+	// Rekeys returns the parties whose nodes' keys could change if any of some commands were applied next. It may be nil (commit_forged.go).
+	Rekeys func(commands [][]byte) []string
 	// Witnessed says that this is a trusted log whose caller takes each Output.Petition to the pool.
 	Witnessed bool
 }
@@ -52,6 +56,8 @@ type Boot struct {
 	State   *wire.State     // Member is zero unless the disk is proved
 	// Lacking says that the disk was emptied, cut short or put back, and has not caught up since.
 	Lacking bool
+	// Certified is the last CertifiedPoint of the start before this one, or zero after a reboot.
+	Certified ledger.Point
 }
 
 // Core is one node's part in one log. It is not safe for concurrent use.
@@ -114,7 +120,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	if c.term < last.Term {
 		c.term, c.vote = last.Term, 0
 	}
-	c.commits.start(state)
+	c.commits.start(state, boot.Certified)
 	c.election.start()
 	c.reads.start()
 	c.catchUp.start(state)

@@ -200,6 +200,7 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		c.peers.stale = true
 	}
 	p.status, p.held, p.commit = s, ledger.PointOf(s.Held), ledger.PointOf(s.Commit)
+	p.noteSync()
 	if s.Listen {
 		p.listenUntil = c.now + listenFor
 	}

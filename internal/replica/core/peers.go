@@ -24,6 +24,7 @@ type peer struct {
 	heardAt time.Duration // when its last message came; zero once its connection breaks
 	spokeAt time.Duration // the same, but never reset
 	echoAt  time.Duration // when it last answered a new round
+	goneAt  time.Duration // when its seat was last found silent
 	status  *wire.Status  // its latest; nil until there is one
 	held    ledger.Point  // the end of the log on its disk, as its status has it
 	commit  ledger.Point  // its last committed entry, likewise
@@ -50,6 +51,7 @@ type peer struct {
 	outdatedAt     time.Duration // when it was last shown a later tenure of its own
 	tenureSyncedAt time.Duration
 
+	syncTook   time.Duration // as it last said
 	questionAt time.Duration // when it last began a round
 	asked      uint64        // the newest round in which it was asked
 	awaits     uint64        // an entry that it held when it asked, and this node did not

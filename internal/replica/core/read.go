@@ -193,7 +193,7 @@ func (rd *reads) advanceReads() {
 	if rd.proved < rd.round && rd.peers.upstream == nil && !unsettled {
 		rd.countAnswers()
 	}
-	for len(rd.waiting) > 0 && rd.waiting[0].point.Index <= rd.view.Applied.Index {
+	for len(rd.waiting) > 0 && rd.waiting[0].point.Index <= rd.view.Applied.Index && !rd.awaitsFourthHolder() {
 		if !rd.seating.checkRoster() {
 			return
 		}

@@ -29,6 +29,7 @@ type Mark struct {
 	release func() error
 	seed    uint32 // of the checksums: the format and the identity
 	stores  uint64 // the newest value is in slot stores%2; 0 if there is none
+	second  *Mark
 }
 
 func newMark(memory []byte, identity string, release func() error) *Mark {
@@ -45,6 +46,14 @@ func newMark(memory []byte, identity string, release func() error) *Mark {
 }
 
 func (m *Mark) slot(stores uint64) []byte { return m.memory[stores%2*slotBytes:][:slotBytes] }
+
+// Second returns another value in the same memory, which another goroutine may use until m is closed.
+func (m *Mark) Second() *Mark {
+	if m.second == nil {
+		return &Mark{}
+	}
+	return m.second
+}
 
 // Load returns the last value stored since the boot, if there is one.
 func (m *Mark) Load() ([]byte, bool) {
@@ -76,6 +85,6 @@ func (m *Mark) Close() error {
 	if m.memory == nil {
 		return nil
 	}
-	m.memory, m.stores = nil, 0
+	m.memory, m.stores, m.second = nil, 0, nil
 	return m.release()
 }

@@ -51,7 +51,9 @@ func OpenMark(dir, identity string) (*Mark, error) {
 	if err != nil {
 		return nil, fmt.Errorf("disk: open the mark %s: %w", path, err)
 	}
-	return newMark(memory, string(boot)+identity, func() error { return syscall.Munmap(memory) }), nil
+	m := newMark(memory[:markBytes], string(boot)+identity, func() error { return syscall.Munmap(memory) })
+	m.second = newMark(memory[markBytes:], string(boot)+identity, nil)
+	return m, nil
 }
 
 // bootID is part of a mark's identity, in case the folder of marks is on a disk.
@@ -107,13 +109,13 @@ func mapMark(fd int) ([]byte, error) {
 		return nil, errors.New("another user owns it: remove it")
 	}
 	// Without its page reserved, a store into full memory would be a SIGBUS.
-	if err := syscall.Fallocate(fd, 0, 0, markBytes); err != nil {
+	if err := syscall.Fallocate(fd, 0, 0, 2*markBytes); err != nil {
 		return nil, err
 	}
 	if err := syscall.Flock(fd, syscall.LOCK_SH); err != nil { // for inUse; it lasts as long as the mapping
 		return nil, err
 	}
-	return syscall.Mmap(fd, 0, markBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	return syscall.Mmap(fd, 0, 2*markBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 }
 
 // RemoveMark forgets the mark of the store in dir, as a reboot would.

@@ -176,6 +176,7 @@ func TestASeatThatHasForfeitedHelpsNobodyToCertify(t *testing.T) {
 	}
 	w.compacting()
 	wiped.wipe()
+	wiped.forfeitedAt = 0 // Its whole folder is lost.
 	wiped.start()
 	w.requireWhole()
 	require.Empty(t, wiped.status().Waiting)
@@ -260,4 +261,30 @@ func TestALiarCannotHideAForfeitFromNewcomers(t *testing.T) {
 	w.compacting()
 	admit("f", "g", "h", "i")
 	w.requireMajorityOnly(w.pick("b f g h i")...)
+}
+
+// keepsForfeitBesideALiar wipes the honest provider of a pool of two that has forfeited.
+func keepsForfeitBesideALiar(t *testing.T, losesFolder bool) bool {
+	w := loseForGood(t, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar, honest := w.leader(), w.followers()[0]
+	w.judge.dishonest, w.judge.liar = true, liar.party
+	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if s := env.Status; s != nil {
+			s.Certified, s.CertifiedTerm, s.ForfeitedAt = s.Commit.GetIndex(), 0, 0
+		}
+		return env
+	}
+	w.compacting()
+	before := honest.status().Commit
+	honest.wipe()
+	if losesFolder {
+		honest.forfeitedAt = 0
+	}
+	honest.start()
+	w.requireWhole()
+	return honest.status().Certified < before
+}
+
+func TestALiarAndALostDiskDoNotEndTheForfeitOfAPoolOfTwo(t *testing.T) {
+	require.True(t, keepsForfeitBesideALiar(t, false))
 }

@@ -73,10 +73,14 @@ func (n *node) knows() *charter.Charter {
 	return n.saved
 }
 
-// survey stands in for package node, which each second asks peers for the changes that a node has missed.
+// survey stands in for package node, which each second notes a forfeit, and asks peers for the changes that a node has missed.
 func (n *node) survey() {
 	n.later(time.Second, n.survey)
-	if s := n.status(); s.Ready || s.Fetching {
+	s := n.status()
+	if n.forfeitedAt = max(n.forfeitedAt, s.ForfeitedAt); n.forfeitedAt <= s.Certified {
+		n.forfeitedAt = 0
+	}
+	if s.Ready || s.Fetching {
 		return
 	}
 	for _, peer := range n.w.all {

@@ -36,12 +36,11 @@ func (m *machine) Apply(party string, prepared any) any {
 	return verdict
 }
 
-func (m *machine) removes(numbered [][]byte) []string {
-	var commands [][]byte
+func unnumbered(numbered [][]byte) (commands [][]byte) {
 	for _, command := range numbered {
 		commands = append(commands, command[min(8, len(command)):])
 	}
-	return m.Removes(commands)
+	return commands
 }
 
 // judge sees everything, and fails the test at the first broken promise.

@@ -10,9 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/replica/core"
-	"github.com/airpact/airpact/internal/replica/ledger"
-	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -85,45 +82,6 @@ func TestKnownIssueASeatThatRebootsAsAProviderStopsLeavesFourUncertified(t *test
 	known.Issue(t, w.certifies(heir, w.requireAnswer(heir)), "four providers hold the answer, and it stays majority")
 }
 
-// certifiesAfterALiarFallsSilent has the leader show its last entries to one seat alone, while a mirror of another provider is down.
-// If it forges, one of them is a claim of that provider's with no signature.
-func certifiesAfterALiarFallsSilent(t *testing.T, forges bool) bool {
-	w := newWorld(t, 1, five)
-	w.startAll()
-	w.requireSeated(10 * time.Second)
-	w.startLoad(40 * time.Millisecond)
-	liar, rest := w.leader(), w.followers()
-	shown, victim := rest[0], rest[1]
-	w.judge.dishonest, w.judge.liar = true, liar.party
-	w.byName[victim.party+"1"].crash(false)
-	w.run(time.Second)
-	w.groups([]*node{liar, shown}, slices.Concat(w.nodesOf(victim.party), w.nodesOf(rest[2].party), w.nodesOf(rest[3].party)))
-	if forges {
-		claim := &wire.Claim{Node: victim.name, Nonce: 1, SeatsAt: liar.seats().At, Signature: []byte("forged")}
-		statement := liar.notary().Claim(claim)
-		question := [3]string{string(publicKey(victim.name)), string(statement[:]), string(claim.Signature)}
-		w.verdicts[question] = true // for the liar's own check alone
-		liar.do(func(c *core.Core) { c.Receive(victim.name, w.stamp(&wire.Envelope{Claim: ledger.Encode(claim)})) })
-		delete(w.verdicts, question)
-	}
-	require.Equal(t, forges, w.runUntil(100*time.Millisecond, func() bool { return shown.status().Moving }))
-	w.stopParty(liar.party)
-	require.True(t, w.serves(victim))
-	clear(w.cut)
-	w.run(3 * time.Second)
-	certified := w.certifies(victim, w.requireAnswer(victim))
-	w.startParty(victim.party)
-	w.requireCertified(10*time.Second, w.running())
-	return certified
-}
-
-// A seat that drops a move doubts its claimant without checking the claim, whose key may have been replaced on the other branch.
-func TestKnownIssueAForgedClaimAndADeadMirrorForceTheWeakerTier(t *testing.T) {
-	t.Parallel()
-	require.True(t, certifiesAfterALiarFallsSilent(t, false))
-	known.Issue(t, certifiesAfterALiarFallsSilent(t, true), "four honest providers hold the answer, and it stays majority")
-}
-
 func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 	w := newPool(t, 1, fifteen)
 	rest := w.followers()
@@ -131,37 +89,6 @@ func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 		n.crash(false)
 	}
 	known.Issue(t, w.serves(rest[3]), "12 nodes of 15 wait for %s", rest[3].status().Waiting)
-}
-
-// A node that has saved its own removal refuses to start, and the others have yet to learn of it.
-func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
-	w := newPool(t, 1, five)
-	gone, rest := w.followers()[0], w.followers()[1:]
-	w.remove(gone, gone.party)
-	require.True(t, w.runUntil(time.Second, func() bool { return gone.hasApplied(w.charter.Version + 1) }))
-	w.cutPower()
-	start(w.members())
-	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
-}
-
-// A node stores how far the log is certified with its next write, and the other three cannot tell that a fourth holds the entry.
-func TestKnownIssueACertifiedAnswerReadsMajorityAfterEveryNodeIsKilled(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
-	n, wentBack := w.all[0], false
-	for range 5 {
-		f := w.requireAnswer(n)
-		require.True(t, f.certified)
-		for _, m := range w.all {
-			m.crash(false)
-		}
-		w.run(time.Second)
-		start(w.all[:3])
-		require.True(t, w.serves(n))
-		wentBack = wentBack || !w.certifies(n, f)
-		w.startAll()
-		w.requireCertified(10*time.Second, w.all)
-	}
-	known.Issue(t, !wentBack, "the node that said certified says majority")
 }
 
 // The last snapshot has two signatures, and one of those keys is now void. Nobody can sign another without a majority of seats.
@@ -195,37 +122,34 @@ func TestKnownIssueALostDiskAsAProviderIsReplacedStopsAPoolOfThree(t *testing.T)
 	known.Issue(t, w.serves(leader), "every listed node runs, and %s waits for %s", lost.name, lost.status().Waiting)
 }
 
-// Those that stay have voided the others' keys, so nothing from the other branch can reach them.
-func TestKnownIssueAForkThatRemovesItsOtherSideNeverEnds(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+// A pool of two believes its one rival, and nothing else is left that knows better.
+func TestKnownIssueALiarAndLostFoldersEndTheForfeitOfAPoolOfTwo(t *testing.T) {
+	known.Issue(t, keepsForfeitBesideALiar(t, true), "the honest provider calls its answers certified again")
+}
+
+// Package node stops the side that has forfeited on the word of two providers. Here only one honest provider is on the other.
+func TestKnownIssueAForkOfThreeThatRemovesItsOtherSideNeverEnds(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
 	rest := w.followers()
 	x := newTwins(w, w.leader().party, 2)
-	first, second := slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:])
+	first, second := slices.Concat(x.copies[0], rest[:1]), slices.Concat(x.copies[1], rest[1:])
 	x.groups(first, second)
 	w.startAll()
 	w.run(3 * time.Second)
-	w.removeAll(rest[0], rest[2:]...)
+	w.removeAll(rest[0], rest[1])
 	x.groups(first, second, rest)
 	w.run(10 * time.Second)
-	one, other := w.fileOneSky(rest[0]), w.fileOneSky(rest[2])
-	known.Issue(t, one == nil || other == nil, "%s and %s reach each other, and were both cleared into one sky", rest[0].name, rest[2].name)
+	one, other := w.fileOneSky(rest[0]), w.fileOneSky(rest[1])
+	known.Issue(t, one == nil || other == nil, "%s and %s reach each other, and were both cleared into one sky", rest[0].name, rest[1].name)
 }
 
-// A pool of two believes its one rival, and no other disk knows better.
-func TestKnownIssueALiarAndALostDiskEndTheForfeitOfAPoolOfTwo(t *testing.T) {
-	w := loseForGood(t, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
-	liar, honest := w.leader(), w.followers()[0]
-	w.judge.dishonest, w.judge.liar = true, liar.party
-	liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
-		if s := env.Status; s != nil {
-			s.Certified, s.CertifiedTerm, s.ForfeitedAt = s.Commit.GetIndex(), 0, 0
-		}
-		return env
-	}
-	w.compacting()
-	before := honest.status().Commit
-	honest.wipe()
-	honest.start()
-	w.requireWhole()
-	known.Issue(t, honest.status().Certified < before, "%s calls its answers certified again", honest.name)
+// A node that has saved its own removal refuses to start, and the others have yet to learn of it.
+func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
+	w := newPool(t, 1, five)
+	gone, rest := w.followers()[0], w.followers()[1:]
+	w.remove(gone, gone.party)
+	require.True(t, w.runUntil(time.Second, func() bool { return gone.hasApplied(w.charter.Version + 1) }))
+	w.cutPower()
+	start(w.members())
+	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -29,4 +31,36 @@ func TestASeatThatHearsItsRivalsLateHandsOverToASibling(t *testing.T) {
 			w.requireProgress(time.Second, []*node{sibling})
 		})
 	}
+}
+
+func TestAMirrorWithASlowDiskPassesADeadSeatOnToASoundSibling(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](1, 4, 24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newPatientPool(t, seed, shape{parties: 5, nodes: 3, roundTrip: []time.Duration{30 * time.Millisecond, time.Millisecond}[seed%2]})
+			seats := w.shuffledSeats()
+			slow, sound := w.byName[seats[0].party+"1"], w.byName[seats[0].party+"2"]
+			w.stopParty(seats[1].party)
+			w.run(2 * time.Second)
+			slow.syncTakes, slow.cachesWrites = 2900*time.Millisecond, true
+			seats[0].crash(false)
+			require.True(t, w.runUntil(20*time.Second, func() bool { return sound.status().Voter }), w.describe())
+			w.run(2 * time.Second)
+			w.stopParty(seats[2].party)
+			w.requireProgress(3*time.Second, append(seats[3:], sound))
+		})
+	}
+}
+
+func TestASeatComesToRestIfAllItsProvidersDisksAreSlow(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPatientPool(t, 1, five)
+	party := w.followers()[0].party
+	for _, n := range w.nodesOf(party) {
+		n.syncTakes, n.cachesWrites = 1500*time.Millisecond, true
+	}
+	w.run(20 * time.Second)
+	seat := w.leader().seats().OfParty(party)
+	require.Less(t, w.longestStall(70*time.Second), 3*time.Second)
+	require.Equal(t, seat, w.leader().seats().OfParty(party))
 }

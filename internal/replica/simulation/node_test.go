@@ -22,7 +22,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-type mark struct{ value []byte }
+type mark struct {
+	value     []byte
+	certified ledger.Point
+}
 
 func (m *mark) Load() ([]byte, bool) { return m.value, m.value != nil }
 func (m *mark) Store(value []byte)   { m.value = value }
@@ -36,6 +39,7 @@ type node struct {
 	key         ed25519.PrivateKey
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
 	standing    charter.Standing
+	forfeitedAt uint64        // kept apart from its disk
 	taskTakes   time.Duration // what each step of its machine takes, beyond the usual
 	savesLate   bool          // it has yet to save the charters that it applies
 	trustDisk   bool
@@ -50,6 +54,8 @@ type node struct {
 	stored      uint64 // the last entry that any of its disks has had
 	// trustedInDoubt is set while it starts with --trust-disk after damage, for want of a sound copy. It may rightly refuse.
 	trustedInDoubt bool
+	// cachesWrites spares a write that needs no sync from syncTakes, and has one that comes during a sync wait for the next.
+	cachesWrites bool
 	// wasSetBack is set from when its disk is wiped or put back until it has caught up.
 	wasSetBack bool
 	*process
@@ -112,12 +118,13 @@ func (n *node) start() {
 	if !w.trusted {
 		saved = n.saved.Version
 	}
-	boot.View.Position = x.Seq()
+	boot.View.Position, boot.Certified = x.Seq(), n.mark.certified
 	p.core = core.New(core.Config{
 		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume, BeatStep: w.beatStep, Witnessed: w.trusted,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
-		VacateAfter: w.vacateAfter, AcceptLoss: n.acceptLoss,
-		Removes:       p.machine.removes,
+		VacateAfter: w.vacateAfter, AcceptLoss: n.acceptLoss, ForfeitedAt: n.forfeitedAt,
+		Removes:       func(commands [][]byte) []string { return x.Removes(unnumbered(commands)) },
+		Rekeys:        func(commands [][]byte) []string { return x.Rekeys(unnumbered(commands)) },
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil
@@ -209,6 +216,9 @@ func (n *node) do(event func(*core.Core)) {
 		n.undos++
 		n.undoneAfter = max(n.undoneAfter, p.core.CertifiedThrough())
 	}
+	if !w.trusted {
+		n.mark.certified = p.core.CertifiedPoint()
+	}
 	w.judge.checkCertified(n)
 	for _, r := range out.Results {
 		w.judge.answered(n, r)
@@ -255,13 +265,20 @@ func (n *node) queueWrites(writes []core.Write) {
 // crash can fall before the write, or between the write and its report.
 func (n *node) writeSoon() {
 	w, p := n.w, n.process
-	n.later(max(0, n.diskUntil-w.now)+n.syncTakes+w.upTo(time.Millisecond), func() {
+	syncTakes, begun := n.syncTakes, len(p.writes)
+	if n.cachesWrites && !slices.ContainsFunc(p.writes, func(w core.Write) bool { return w.Sync }) {
+		syncTakes = 0
+	}
+	n.later(max(0, n.diskUntil-w.now)+syncTakes+w.upTo(time.Millisecond), func() {
 		count := len(p.writes)
-		if err := p.host.Write(p.writes); err != nil {
+		if n.cachesWrites {
+			count = begun
+		}
+		if err := p.host.Write(p.writes[:count]); err != nil {
 			n.failed(err)
 			return
 		}
-		n.noteStored(p.writes)
+		n.noteStored(p.writes[:count])
 		n.later(w.upTo(200*time.Microsecond), func() {
 			if p.writes = slices.Delete(p.writes, 0, count); len(p.writes) > 0 {
 				n.writeSoon()

@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 func TestStatusNamesTheProvidersWithSlowDisksOrLinks(t *testing.T) {
@@ -24,4 +28,40 @@ func TestStatusNamesTheProvidersWithSlowDisksOrLinks(t *testing.T) {
 	require.Greater(t, seats[1].Sync, 100*time.Millisecond)
 	require.Greater(t, seats[3].RoundTrip, 150*time.Millisecond)
 	require.InDelta(t, 40, seats[4].RoundTrip.Milliseconds(), 15)
+}
+
+// A write takes three trips of 450 ms, and an election five more.
+func TestThreeSlowProvidersDoNotWaitAgainForTwoThatAreDead(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](4, 8, 40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newPatientPool(t, seed, shape{parties: 5, nodes: 1, roundTrip: []time.Duration{time.Millisecond, 30 * time.Millisecond}[seed%2]})
+			seats, term := append(w.followers(), w.leader()), w.leader().status().Term
+			if seed%4 >= 2 {
+				slices.Reverse(seats)
+			}
+			powerOff(seats[:2])
+			for _, n := range seats[2:] {
+				n.slowBy = 450 * time.Millisecond
+			}
+			stall, limit := w.longestStall(15*time.Second), 2*time.Second
+			if w.leader().status().Term > term {
+				limit = 7 * time.Second
+			}
+			require.Less(t, stall, limit)
+		})
+	}
+}
+
+// longestStall runs a pool under load, and returns the longest time in which no write was answered.
+func (w *world) longestStall(during time.Duration) (longest time.Duration) {
+	answers, answeredAt := w.judge.answers, w.now
+	w.runUntil(during, func() bool {
+		longest = max(longest, w.now-answeredAt)
+		if w.judge.answers > answers {
+			answers, answeredAt = w.judge.answers, w.now
+		}
+		return false
+	})
+	return longest
 }

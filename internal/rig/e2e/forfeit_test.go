@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rig/link"
 )
 
 func startThree(t *testing.T) (p *pool.Pool, staying []*pool.Node, dirs []string) {
@@ -62,4 +66,60 @@ func TestAPoolThatRemovesTooManyDeadProvidersCertifiesAgainAsASuccessor(t *testi
 	awaitAssurance(t, client.Certified, staying...)
 	require.Equal(t, client.Certified, readFlight(t, c, weak.ID).Assurance)
 	require.Equal(t, client.Certified, file(t, c, 2).Assurance)
+}
+
+func TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	f := startForkable(t)
+	liar, honest, _ := f.fork()
+	removers, removed := honest[:2], honest[2:]
+	awaitAssurance(t, client.Majority, honest...)
+	var dirs []string
+	for _, n := range []*pool.Node{removers[0], removers[1], liar} {
+		dirs = append(dirs, filepath.Join(f.Dir, n.Provider))
+	}
+	removal := signedAmendment(t, dirs, "--remove", removed[0].Provider, "--remove", removed[1].Provider)
+	airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", removal)
+	for _, n := range removers {
+		awaitStatus(t, nodeClient(t, n), "it forfeits", func(s *client.Status) bool {
+			return len(s.Index.Peers) == 3 && strings.Contains(s.Index.Waiting, "a successor")
+		})
+	}
+	lost := file(t, nodeClient(t, removers[0]), 1)
+	file(t, nodeClient(t, removed[0]), 1)
+
+	// The honest providers reach each other again, and the liar goes on serving both sides.
+	withCopy := map[string]bool{copied: true, removed[0].Name: true, removed[1].Name: true}
+	f.links.SetAll(func(from, to string) link.Condition {
+		if withCopy[from] && to == liar.Name {
+			return link.Condition{Divert: copied}
+		}
+		return link.Condition{Cut: (from == copied || from == liar.Name) && withCopy[from] != withCopy[to]}
+	})
+	for _, n := range removers {
+		eventually(t, n.Name+" stops", func() error {
+			if n.Running() {
+				return errors.New("it runs")
+			}
+			return nil
+		})
+		refused(t, "go on clearing flights", "node", "--dir", n.Dir)
+	}
+
+	liar.Kill()
+	f.links.SetAll(func(_, to string) link.Condition {
+		if to == liar.Name {
+			return link.Condition{Divert: copied}
+		}
+		return link.Condition{}
+	})
+	for _, n := range removers { // The other side's charter is still the first.
+		for _, name := range []string{"parted.json", "uncertified-removal.json", "charter-standing.json", "charter-changes", node.CharterFile, node.IndexDir} {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, name)))
+		}
+		require.NoError(t, n.Start())
+	}
+	awaitAssurance(t, client.Certified, honest...)
+	require.True(t, isUndone(readFlight(t, nodeClient(t, removers[0]), lost.ID).Flags))
 }

@@ -136,9 +136,11 @@ func (f forkable) route(n *pool.Node, name string) {
 	require.NoError(f.t, n.SetPeerRoutes(routes))
 }
 
+// copied names a live copy among the links.
+const copied = "the copy"
+
 // fork leaves the leader with two rivals, and shows a live copy of it to the other two.
 func (f forkable) fork() (liar *pool.Node, honest []*pool.Node, heal func()) {
-	const copied = "the copy"
 	liar = f.Leader(patient(f.t))
 	require.NotNil(f.t, liar)
 	honest = slices.DeleteFunc(slices.Clone(f.Nodes), func(n *pool.Node) bool { return n == liar })

@@ -129,6 +129,12 @@ func (u *Update) message() []byte {
 // Sign signs the update with the provider's present key.
 func (u *Update) Sign(key ed25519.PrivateKey) { u.Signature = ed25519.Sign(key, u.message()) }
 
+// SignsNext reports whether u is signed as its provider's next update. It may fit only after a rival's, which frees a name.
+func (c *Charter) SignsNext(u *Update) bool {
+	p := c.Provider(u.Provider)
+	return p != nil && u.Revision == p.Revision && ed25519.Verify(p.Key, u.message(), u.Signature)
+}
+
 // Updated returns the charter that u makes of c.
 func (c *Charter) Updated(u *Update) (*Charter, error) {
 	old := c.Provider(u.Provider)

@@ -3,6 +3,8 @@ package index
 import (
 	"reflect"
 	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // Recharters reports whether an encoded command could change the charter. It reads only the command's type.
@@ -33,6 +35,44 @@ func (x *Index) Removes(commands [][]byte) (providers []string) {
 	}
 	for _, p := range present.Providers {
 		if next.Provider(p.ID) == nil {
+			providers = append(providers, p.ID)
+		}
+	}
+	return providers
+}
+
+// Rekeys returns the providers whose nodes' keys could change if any of some encoded commands were applied, in order.
+//
+// A provider's first update is signed by its present key. So the first amendment is signed by a majority that
+// each use their present key, or have such an update. After an amendment, any key may be another.
+func (x *Index) Rekeys(commands [][]byte) (providers []string) {
+	present := x.Charter()
+	var amendments []*charter.Amendment
+	for _, data := range commands {
+		c, err := Decode(data, false, nil)
+		if err != nil {
+			continue
+		}
+		switch c := c.(type) {
+		case *Amend:
+			amendments = append(amendments, c.Amendment)
+		case *Update:
+			if present.SignsNext(c.Update) && !slices.Contains(providers, c.Update.Provider) {
+				providers = append(providers, c.Update.Provider)
+			}
+		}
+	}
+	mayPass := func(a *charter.Amendment) bool {
+		if a.Charter == nil || a.Charter.Amendments != present.Amendments+1 {
+			return false
+		}
+		signers := slices.Concat(providers, present.Signers(a))
+		slices.Sort(signers)
+		return len(slices.Compact(signers)) >= present.Majority()
+	}
+	if slices.ContainsFunc(amendments, mayPass) {
+		providers = nil
+		for _, p := range present.Providers {
 			providers = append(providers, p.ID)
 		}
 	}

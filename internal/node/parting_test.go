@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/mesh"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+func charterOf(amendments uint64, ids string) *charter.Charter {
+	c := &charter.Charter{Amendments: amendments}
+	for id := range strings.FieldsSeq(ids) {
+		c.Providers = append(c.Providers, charter.Provider{ID: id, Nodes: []charter.Node{{Name: id}}})
+	}
+	return c
+}
+
+func TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited(t *testing.T) {
+	before, own := charterOf(0, "a b c d e"), charterOf(1, "a b c")
+	for name, c := range map[string]struct {
+		elsewhere, dismissed, want []string
+		certifies, amended         bool
+	}{
+		"the removed pair":            {elsewhere: []string{"d", "e"}, want: []string{"d", "e"}},
+		"one that went over":          {elsewhere: []string{"b", "e"}, want: []string{"b", "e"}},
+		"one alone":                   {elsewhere: []string{"d"}},
+		"one that is dismissed":       {elsewhere: []string{"d", "e"}, dismissed: []string{"e"}},
+		"a removal that is certified": {elsewhere: []string{"d", "e"}, certifies: true},
+		"an admission meanwhile":      {elsewhere: []string{"b", "c"}, amended: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			note := &removalNote{}
+			note.known.Store(&removal{Before: before, ForfeitedAt: 9})
+			if c.certifies {
+				note.known.Store(&removal{Before: before})
+			}
+			present := own
+			p := &parting{removal: note, dismissed: c.dismissed}
+			p.fresh = func(context.Context) (*charter.Charter, error) {
+				was := present
+				if c.amended {
+					present = charterOf(2, "a b c d e")
+				}
+				return was, nil
+			}
+			p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+				theirs := own
+				if slices.Contains(c.elsewhere, to.Provider) {
+					theirs = before
+				}
+				near, far := net.Pipe()
+				go (&parting{fresh: func(context.Context) (*charter.Charter, error) { return theirs, nil }}).answer(ctx, far)
+				return near, nil
+			}
+			synctest.Test(t, func(t *testing.T) { require.Equal(t, c.want, p.witnesses(t.Context())) })
+		})
+	}
+}
+
+func TestAForfeitIsKeptUntilTheLogIsCertifiedThatFar(t *testing.T) {
+	dir := t.TempDir()
+	after := func(log replica.Status) uint64 {
+		note, err := openRemovalNote(dir)
+		require.NoError(t, err)
+		if note.follow(log, false) {
+			require.NoError(t, note.write())
+		}
+		note, err = openRemovalNote(dir)
+		require.NoError(t, err)
+		return note.get().ForfeitedAt
+	}
+	require.EqualValues(t, 9, after(replica.Status{Certified: 8, ForfeitedAt: 9}))
+	require.EqualValues(t, 9, after(replica.Status{}), "the disk is lost")
+	require.Zero(t, after(replica.Status{Certified: 9}))
+	require.NoFileExists(t, within(dir, removalFile))
+}

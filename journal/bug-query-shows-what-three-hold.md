@@ -1,0 +1,13 @@
+# Under `certified_only`, a query showed entries that three providers held
+
+**Found by.** An independent reading of 89deb96.
+
+**How it showed.** A seat died beside a vacant one, and its heir died as it claimed. The other three went on proving reads, of entries that no fourth provider had.
+
+**Cause.** The three [commit the log up to the move](bug-dead-seat-keeps-a-vacated-provider-out.md). Writes waited for the fourth holder, and reads did not.
+
+**Fix.** Under `certified_only`, no round of reads ends while anything committed is uncertified. A stream that is open already still gets those events, which no one liar can undo.
+
+**Cost.** Reads wait for the fourth holder, as writes do.
+
+**Test.** `TestUnderCertifiedOnlyNoReadShowsWhatWaitsBeforeAMove`.
