@@ -19,7 +19,7 @@ All but the last were weighed on paper.
 
 ## The rule
 
-An earlier look gave up because the index knows a position too roughly. But the node has the exact one. It puts that in the commit, and only if it lies in a closure that flags the flight. The index checks it against the flight's place.
+An earlier look gave up because the index knows a position too roughly. But the node has the exact one. It puts that in the commit, and only if it lies in a closure that flags the flight or is newer than its clearance. The index checks it against the flight's place.
 
 The index then walks outward on 32 headings until each leaves the closure. That needs only a test of a point, so it serves circles, polygons and closures of many volumes alike. A heading is granted if its edge is no further than the opposite one's. Along a closed motorway that would still be kilometres, so a way is also at most three times the shortest. The ways and the old plan together then go through the existing test of a kept overlap.
 
@@ -36,5 +36,5 @@ A stray's place is the same cylinder as its hazard, and would refuse every way o
 ## What it does not give
 
 - A way that bends, climbs out, or passes through a second closure that the drone is not in. Such a drone may land.
-- Anything to a drone within 100 m of a stray, or to one that has strayed into a closure which its plan does not touch.
+- Anything to a drone within 100 m of a stray, or to one that has strayed into a closure which was there when it was cleared. One false report would otherwise open any restriction.
 - Proof that a plan lands. One that hovers in the room until its time is over looks the same.

@@ -8,6 +8,8 @@
 
 **Fix.** From pool version 5, a drone inside a restriction or a hazard may also have [a room](a-way-out.md) that leads outward or down.
 
-**Cost.** A change of a flight that reports costs its node one search for flags. If the drone is in a closure, the commit shows rivals its position to 10 m. Its room is drawn in the ordered step, under a meter of about 12 ms, and its provider pays for that work.
+**Cost.** A change of a flight that reports costs its node one search of a point. If the drone is in a closure, the commit shows rivals its position to 10 m. Its room is drawn in the ordered step, under a meter of about 12 ms, and its provider pays for that work.
 
 **Test.** Those of `index/way_out_test.go`, and `provider.TestADroneUnderAHazardMayLandWhereItLastReported`.
+
+**What a test of the fix found.** The closure was sought only among the plan's flags, so a stray got no way out of one that missed its plan. And a node that had restarted since the report answered 409, where its sibling granted the plan. Such a node now answers 503, if a closure near the drone would refuse the change. Falling back on the drone's place was rejected, since that is too rough to say that it is inside.

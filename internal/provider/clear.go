@@ -230,6 +230,9 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		return nil, err
 	}
 	return a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
+		if err := a.locateDrone(ctx); err != nil {
+			return nil, err
+		}
 		if err := a.retakeDetails(ctx); err != nil {
 			return nil, err
 		}
@@ -237,7 +240,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 			return nil, err
 		}
 		if a.replaces {
-			a.commit.Sent, a.commit.Drone = a.p.clock().UnixMicro(), a.p.positions.trapped(ctx, a.p.index, a.commit.ID)
+			a.commit.Sent = a.p.clock().UnixMicro()
 		}
 		if a.takeKey(ctx, last); ctx.Err() != nil {
 			return nil, ErrTooLong
@@ -251,7 +254,14 @@ func (a *filing) lackedDrone(ctx context.Context, v *index.Verdict) bool {
 	if !a.replaces || v.Outcome != index.Refused || a.commit.Drone != nil {
 		return false
 	}
-	return a.p.positions.trapped(ctx, a.p.index, a.commit.ID) != nil
+	return a.locateDrone(ctx) != nil || a.commit.Drone != nil
+}
+
+func (a *filing) locateDrone(ctx context.Context) error {
+	if !a.replaces {
+		return nil
+	}
+	return a.p.positions.locate(a.p.index.Reader(ctx), a.p.id, &a.commit)
 }
 
 // retakeDetails is for a change that names no version. A colleague may change the details while it is on

@@ -33,3 +33,6 @@ func (p *Provider) BeginToCheckTold(id index.ID) func(context.Context) (*index.E
 		return p.inLineage(ctx, told)
 	}
 }
+
+// ForgetPositions does to the exact positions what a restart does.
+func (p *Provider) ForgetPositions() { p.positions.keep(func(index.ID) bool { return false }) }

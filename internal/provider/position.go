@@ -90,15 +90,16 @@ func (s *positions) get(id index.ID) (Position, error) {
 	return at, nil
 }
 
-// trapped returns where a flight's drone is, if it needs a way out of a restriction or a hazard. Otherwise it returns nil.
-func (s *positions) trapped(ctx context.Context, x *index.Index, id index.ID) *index.Fix {
+// locate sets a change's Drone, if that needs a way out of a restriction or a hazard.
+// A node that has missed the drone's report would refuse what its sibling grants, so it gives no verdict.
+func (s *positions) locate(r *index.Reader, provider string, change *index.Commit) error {
 	s.mu.Lock()
-	at, known := s.reports[id]
+	last := s.reports[change.ID]
 	s.mu.Unlock()
-	if !known {
-		return nil
+	if change.Drone = r.Trapped(change.ID, last.exact()); r.NeedsPosition(provider, change, last.Time) {
+		return failure(http.StatusServiceUnavailable, "no_position", "this node has missed the drone's last report: try another node, or report again")
 	}
-	return x.Reader(ctx).Trapped(id, at.exact())
+	return nil
 }
 
 func (s *positions) keep(wanted func(index.ID) bool) {

@@ -87,8 +87,10 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	commit.Drone = p.positions.trapped(ctx, p.index, commit.ID)
 	reader := p.index.Reader(ctx)
+	if err := p.positions.locate(reader, p.id, commit); err != nil {
+		return nil, err
+	}
 	v, err := reader.Check(p.id, commit)
 	if err != nil {
 		return nil, outOfTime(reader.Cost())

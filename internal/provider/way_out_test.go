@@ -30,6 +30,9 @@ func TestADroneUnderAHazardMayLandWhereItLastReported(t *testing.T) {
 		w.wait(20 * time.Second)
 		w.refused(http.StatusConflict, a, operator, "f", landing(0.01)) // It may have left by now.
 		w.report(a, at(0.01))
+		a.ForgetPositions()
+		w.refused(http.StatusServiceUnavailable, a, operator, "f", landing(0.01))
+		w.report(a, at(0.01))
 		dry, err := a.Check(w.ctx(), operator, "f", landing(0.01))
 		require.NoError(w, err)
 		require.Empty(w, dry.Conflicts)

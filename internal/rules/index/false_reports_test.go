@@ -89,3 +89,17 @@ func TestACustodianWithNoPassCanNeitherMoveNorLandADrone(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLateReportOfAShortHopPutsNoLandedDroneBack(t *testing.T) {
+	for hop := second; hop < 20*second; hop += second {
+		p := newPool(t)
+		f := p.fly("a", flight("f", pad(0, hour)))
+		for now := int64(0); now <= hop+5*second; now += second {
+			if p.tick(now); now != hop {
+				p.report(f, 1000, 0, now, true)
+			}
+		}
+		p.report(f, 1080, 50, hop, false)
+		require.Empty(t, p.Hazards(f.ID), "a hop after %d s", hop/second)
+	}
+}

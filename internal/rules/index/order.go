@@ -15,6 +15,8 @@ import (
 const (
 	// MaxReportAge is how far a report's date may be behind the soonest possible time.
 	MaxReportAge = 60 * second
+	// parkedStand is less than the 5 s for which a drone is asked to go on saying `ground`, so one of those reports is logged.
+	parkedStand = 4 * second
 	// flownVolumes and flownVertices bound what a flight keeps of its replaced plans.
 	flownVolumes, flownVertices = 128, 2048
 )
@@ -43,7 +45,7 @@ func (e *Entry) landsBy(c *Sight) bool {
 }
 
 // needsLanding reports whether a report from the ground must be logged for its date alone. That is
-// the first since the drone was in the air, and then one in each longestStand, since a whole hop may be reported late.
+// the first since the drone was in the air, and then one in each parkedStand, since a whole hop may be reported late.
 func (e *Entry) needsLanding(c *Sight) bool {
 	if !e.landsBy(c) {
 		return false
@@ -51,7 +53,7 @@ func (e *Entry) needsLanding(c *Sight) bool {
 	if newest := e.Places.Newest(); newest != nil && newest.Dated >= e.landing.dated {
 		return c.Dated > newest.Dated
 	}
-	return c.Dated > e.landing.dated+longestStand
+	return c.Dated > e.landing.dated+parkedStand
 }
 
 // noteLanding is for a report from the ground, before it frees any place. A clock that is an hour fast would

@@ -32,7 +32,7 @@ func TestADroneOnTheGroundTakesNoSkyAndFewWrites(t *testing.T) {
 	p := newPool(t)
 	parked := p.fly("a", flight("parked", disc(1000, 1000, 400, 10*minute, hour)))
 	for _, altitudeM := range []float64{0, 60, -30} { // Nothing looks at its height.
-		require.Equal(t, altitudeM == 0, p.report(parked, 1000, altitudeM, -longestStand, true), "only the first is logged")
+		require.Equal(t, altitudeM == 0, p.report(parked, 1000, altitudeM, -parkedStand, true), "only the first is logged")
 	}
 	require.False(t, p.report(parked, 1000, 0, 0, true))
 	f := p.fly("b", flight("ahead in the queue", pad(0, minute)))

@@ -20,6 +20,8 @@ const (
 	closureLead = 60 * second
 	// keepOffM is how far a way out of a hazard stays from the position of the drone that caused it.
 	keepOffM = 100
+	// nearPlaceM is the furthest that a report can be from the Fix of the place that stands for it.
+	nearPlaceM = driftShare*NonconformingRadiusM + heldAcrossM
 )
 
 // exit is where and when a flight was first given a way out of one version of a closure.
@@ -44,16 +46,51 @@ func (r *Reader) Trapped(flight ID, last Report) *Fix {
 	if place := e.Places.Believed(); place == nil || last.Time < max(place.Dated, present-longestStand) {
 		return nil
 	}
-	at := fixAt(last.Point, last.AltitudeM, 1)
-	standing, _ := r.Standing(e)         // If the request is out of time, its next step says so.
-	traps := func(closure *Entry) bool { // Rounding must not put the drone inside.
-		holds := func(i int) bool { return spaceHolds(closure.Plan, i, last.Point, last.AltitudeM) }
-		return closure.Kind != Reservation && slices.ContainsFunc(sectionOf(closure.Plan, at, present, r.meter).volumes, holds)
-	}
-	if !slices.ContainsFunc(standing.Flags, traps) {
+	if !slices.ContainsFunc(r.closuresAt(flight, last, present), func(closure *Entry) bool { return r.hasComeOver(closure, e) }) {
 		return nil
 	}
-	return &at
+	return new(fixAt(last.Point, last.AltitudeM, 1))
+}
+
+// closuresAt returns the restrictions and hazards that hold an exact position.
+func (r *Reader) closuresAt(flight ID, at Report, present int64) []*Entry {
+	const speckM = 0.01
+	speck, err := geo.NewPlan([]geo.Volume{{
+		Center: at.Point, RadiusM: speckM, FloorM: at.AltitudeM, CeilingM: at.AltitudeM + speckM, Start: present, End: present + closureLead,
+	}})
+	if err != nil {
+		return nil
+	}
+	v := &survey{request: request{purpose: forStanding, self: flight, asked: speck}}
+	return slices.DeleteFunc(v.read(r.s, r.meter).entries(geo.Always), func(e *Entry) bool { return e.Kind == Reservation })
+}
+
+// hasComeOver reports whether a closure is newer than a flight's clearance, or flags it. A flight that was
+// cleared beside a closure must not gain a room there by reporting from inside.
+func (r *Reader) hasComeOver(closure, flight *Entry) bool {
+	if closure.Granted > flight.Granted {
+		return true
+	}
+	standing, _ := r.Standing(flight) // If the request is out of time, its next step says so.
+	return slices.ContainsFunc(standing.Flags, func(e *Entry) bool { return e.ID == closure.ID })
+}
+
+// NeedsPosition reports whether a closure round a drone would refuse party's change, and the drone has lately
+// made a report that is dated after heard. Only a node that has that report can judge the change.
+func (r *Reader) NeedsPosition(party string, c *Commit, heard int64) bool {
+	e := r.s.get(c.ID)
+	if r.s.version() < 5 || e == nil {
+		return false
+	}
+	place := e.Places.Believed()
+	if place == nil || place.Dated <= heard || place.Through < r.s.shownPresent.Load()-longestStand {
+		return false
+	}
+	around := place.box().Grown(nearPlaceM)
+	v, err := r.Check(party, c)
+	return err == nil && slices.ContainsFunc(v.Conflicts, func(closure *Entry) bool {
+		return closure.Kind != Reservation && closure.Plan.BoxAround(0, closure.Plan.Len()).Meets(around) && r.hasComeOver(closure, e)
+	})
 }
 
 // traps reports whether e is a restriction or a hazard that has a drone inside it.
@@ -81,7 +118,7 @@ func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
 	switch {
 	case place == nil, !drone.valid():
 		return nil
-	case geo.DistanceM(place.Point(), drone.Point()) > driftShare*NonconformingRadiusM+heldAcrossM:
+	case geo.DistanceM(place.Point(), drone.Point()) > nearPlaceM:
 		return nil
 	case max(place.AltitudeM-drone.AltitudeM, drone.AltitudeM-place.AltitudeM) > driftHeightM+altitudeStepM:
 		return nil

@@ -141,3 +141,18 @@ func TestAWayOutOfAHazardKeepsOffItsDrone(t *testing.T) {
 		p.must(want, "a", p.turn(f, 1000, corridor(1000, 330, 1000, 0)...))
 	}
 }
+
+func TestAStrayGetsAWayOutOnlyOfAClosureThatCameAfterItsClearance(t *testing.T) {
+	for cameAfter, want := range map[bool]Outcome{true: Done, false: Refused} {
+		p, fire := newPool(t), restriction("fire", disc(1900, 1000, 830, 0, hour))
+		if !cameAfter {
+			p.file("a", fire)
+		}
+		f := p.fly("a", flight("f", pad(0, hour)))
+		if cameAfter {
+			p.file("a", fire)
+		}
+		p.hover(f, 1200)
+		p.must(want, "a", p.turn(f, 1200, low(disc(1200, 1000, 30, 0, minute))))
+	}
+}
