@@ -53,6 +53,7 @@ type Config struct {
 	// RetryFor is how long a call goes on starting new attempts. The default is 30 s.
 	RetryFor time.Duration
 	// ResumeFor is how long a stream that has broken goes on trying to resume. The default is RetryFor.
+	// A Login that gives no token, although its issuer can be reached, ends the stream after RetryFor.
 	ResumeFor time.Duration
 	// AttemptTimeout bounds one attempt. The default is 6 s.
 	AttemptTimeout time.Duration

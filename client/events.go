@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
+
+	"golang.org/x/oauth2"
 )
 
 // The types of an Event.
@@ -165,7 +169,28 @@ func (s *Stream) connect() error {
 func (s *Stream) resume() error {
 	patient := *s.client
 	patient.config.RetryFor = cmp.Or(patient.config.ResumeFor, patient.config.RetryFor)
-	return patient.retry(s.ctx, s.request, s.connectTo)
+	var refusedSince time.Time
+	return patient.retry(s.ctx, s.request, func(at *node) (int, error) {
+		status, err := s.connectTo(at)
+		switch {
+		case !isLoginRefused(err):
+			refusedSince = time.Time{}
+		case refusedSince.IsZero():
+			refusedSince = time.Now()
+		case time.Since(refusedSince) >= s.client.config.RetryFor: // Its reader must learn that it hears nothing more.
+			status = http.StatusUnauthorized
+		}
+		return status, err
+	})
+}
+
+// isLoginRefused is whether a login gave no token, and nothing says that its issuer is only down.
+func isLoginRefused(err error) bool {
+	if answer, ok := errors.AsType[*oauth2.RetrieveError](err); ok && answer.Response != nil {
+		return !worthRepeating(answer.Response.StatusCode)
+	}
+	_, unreachable := errors.AsType[net.Error](err)
+	return errors.Is(err, errNoLogin) && !unreachable
 }
 
 func (s *Stream) connectTo(at *node) (int, error) {

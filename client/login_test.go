@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -71,4 +73,30 @@ func TestAHungRenewalHoldsNoCallPastItsDeadline(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
 	})
+}
+
+func TestAStreamOutwaitsItsIssuerButNotADeadLogin(t *testing.T) {
+	answered := func(status int) error { return &oauth2.RetrieveError{Response: &http.Response{StatusCode: status}} }
+	for failure, isDead := range map[error]bool{
+		answered(http.StatusBadRequest): true, errors.New("there is no refresh token"): true,
+		answered(http.StatusServiceUnavailable): false, &net.OpError{Op: "dial", Err: io.EOF}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			c, err := client.New(client.Config{URLs: []string{"https://a.invalid"}, Transport: answering(alwaysOK), ResumeFor: math.MaxInt64, Login: renewing(func() error {
+				if time.Now().After(began) {
+					return failure
+				}
+				return nil
+			})})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			stream, err := c.Events(ctx, client.EventOptions{})
+			require.NoError(t, err)
+			_, err = stream.Next()
+			require.ErrorIs(t, err, failure)
+			require.Equal(t, isDead, ctx.Err() == nil, failure)
+		})
+	}
 }

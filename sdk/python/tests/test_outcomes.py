@@ -1,6 +1,7 @@
 """What a call says has happened, when a part of it fails."""
 
 import asyncio
+import contextlib
 import datetime
 import json
 import os
@@ -165,6 +166,21 @@ class Outcomes(unittest.TestCase):
             await client(answer).request("PUT", "/v1/terms")
 
         simulate(call())
+
+    def test_an_import_outlasts_a_failed_probe_but_not_for_ever(self) -> None:
+        async def call(takes_s: float) -> None:
+            async def answer(request: httpx.Request) -> httpx.Response:
+                await asyncio.sleep(takes_s if now() == 0 else 0)
+                if 10 < now() < 12:
+                    raise httpx.ConnectError("")
+                return ok(request)
+
+            with contextlib.suppress(OutcomeUnknown):
+                await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            self.assertAlmostEqual(now(), min(takes_s, 617), delta=3)
+
+        simulate(call(40))
+        simulate(call(3600))
 
     def test_an_import_is_tried_again_once_its_node_cannot_be_reached(self) -> None:
         async def answer(request: httpx.Request) -> httpx.Response:

@@ -89,11 +89,15 @@ class Nodes:
                 limit.reschedule(now())
 
         async def prolong() -> None:
-            # After a failed probe the work's connection may be dead, even if the node comes back.
-            await asyncio.sleep(seconds / 8)
-            while await self._probe(node) and not limit.expired():
-                limit.reschedule(now() + seconds)
+            # A probe fails as a proxy reloads, and the work goes on. But its connection may as well be dead,
+            # even if the node comes back. So after that the work gets long, but not for ever.
+            latest = float("inf")
+            while now() < latest:
                 await asyncio.sleep(seconds / 8)
+                if not await self._probe(node):
+                    latest = min(latest, now() + 100 * seconds)
+                elif not limit.expired():
+                    limit.reschedule(now() + seconds)
 
         async with asyncio.timeout(seconds) as limit:
             tasks = [asyncio.create_task(watch())] if len(self.all) > 1 else []
