@@ -40,27 +40,27 @@ func (m *Member) callCharter(ctx context.Context, request client.Request) (*char
 	}
 	defer c.Close()
 	var text []byte
-	request.KeyProof = m.keyProof()
+	pool, keys := m.provingKeys()
+	request.KeyProof = access.NewKeyProof(pool, m.ID, time.Now(), keys...)
 	if err := c.Do(ctx, request, &text); err != nil {
 		return nil, fmt.Errorf("ask the nodes of %s: %w", m.ID, err)
 	}
 	return charter.Parse(text)
 }
 
-// keyProof lets the provider's nodes answer while its book has stopped. A folder that lacks the
-// key gives none that holds, and its calls then need the book.
-func (m *Member) keyProof() string {
+// provingKeys returns what a proof of the provider's key is made from. That lets its nodes answer while its book
+// has stopped. A folder that lacks the key gives no proof that holds, and its calls then need the book.
+func (m *Member) provingKeys() (pool string, keys []ed25519.PrivateKey) {
 	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
 	if err != nil {
-		return ""
+		return "", nil
 	}
-	var keys []ed25519.PrivateKey
 	for _, name := range []string{ProviderKeyFile, ProviderKeyFile + node.NextSuffix} {
 		if key, err := node.ReadKey(filepath.Join(m.Dir, name)); err == nil {
 			keys = append(keys, key)
 		}
 	}
-	return access.NewKeyProof(first.Pool, m.ID, time.Now(), keys...)
+	return first.Pool, keys
 }
 
 // change posts a signed change. A retry of one that took effect is refused as

@@ -3,15 +3,18 @@ package pool
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 )
@@ -78,10 +81,15 @@ func (m *Member) EmptyBackup() (io.ReaderAt, error) {
 
 // sendBackup sends a backup to each of the provider's nodes in turn, until one has restored it or refuses it.
 func (m *Member) sendBackup(ctx context.Context, c *client.Client, backup io.ReaderAt) (done *client.Restored, err error) {
+	hash := sha256.New()
+	if _, err := io.Copy(hash, io.NewSectionReader(backup, 0, math.MaxInt64)); err != nil {
+		return nil, fmt.Errorf("read the backup: %w", err)
+	}
+	pool, keys := m.provingKeys()
 	cutShort := false
 	for i := range m.Nodes {
 		for range restoreBases {
-			done, err = c.At(i).Restore(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), m.keyProof())
+			done, err = c.At(i).Restore(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), access.NewRestoreProof(pool, m.ID, hash.Sum(nil), time.Now(), keys...))
 			if client.StatusOf(err) != http.StatusTooEarly {
 				break
 			}

@@ -5,11 +5,15 @@ package access
 // Only the book knows whether a credential has been rotated, so none is taken then. But the calls
 // that bring a book back must still work. They show the provider's key instead, which the pool's
 // charter lists. A proof is a time until which it holds, and signatures over that time.
+//
+// A proof may be overheard. Changes of the charter bear signatures of their own, but a backup does not. So the
+// proof for a restore also names the backup's SHA-256, is good for no other file, and no other proof allows one.
 
 import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
@@ -27,16 +31,35 @@ const (
 	keyProofKeys = 2
 )
 
-func keyProofMessage(pool, provider string, until int64) []byte {
+// keyProofMessage is for a restore of the backup with that hash, or for the charter's calls if backup is "".
+func keyProofMessage(pool, provider, backup string, until int64) []byte {
+	if backup != "" {
+		return fmt.Appendf(nil, "airpact restore proof 1\n%q\n%q\n%q\n%d", pool, provider, backup, until)
+	}
 	return fmt.Appendf(nil, "airpact key proof 1\n%q\n%q\n%d", pool, provider, until)
 }
 
-// NewKeyProof returns a proof that holds if the charter lists one of the keys.
+// NewKeyProof returns a proof for the charter's calls, which holds if the charter lists one of the keys.
 func NewKeyProof(pool, provider string, now time.Time, keys ...ed25519.PrivateKey) string {
+	return newProof(pool, provider, "", now, keys)
+}
+
+// NewRestoreProof returns a proof for a restore of the backup with this SHA-256.
+func NewRestoreProof(pool, provider string, sum []byte, now time.Time, keys ...ed25519.PrivateKey) string {
+	backup := hex.EncodeToString(sum)
+	return backup + ":" + newProof(pool, provider, backup, now, keys)
+}
+
+// NamesBackup reports whether a proof that AuthenticateForRestore has taken is for the backup with this SHA-256.
+func NamesBackup(proof string, sum []byte) bool {
+	return strings.HasPrefix(proof, hex.EncodeToString(sum)+":")
+}
+
+func newProof(pool, provider, backup string, now time.Time, keys []ed25519.PrivateKey) string {
 	until := now.Add(keyProofLife).Unix()
 	proof := strconv.FormatInt(until, 10)
 	for _, key := range keys {
-		proof += "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(key, keyProofMessage(pool, provider, until)))
+		proof += "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(key, keyProofMessage(pool, provider, backup, until)))
 	}
 	return proof
 }
@@ -52,12 +75,12 @@ func (g *Gate) AuthenticateWithoutBook(ctx context.Context, token, proof string)
 		return caller, nil, refusal
 	}
 	confirm = func(context.Context) error {
-		if !g.provesKey(proof) {
+		if !g.provesKey("", proof) {
 			return refusal
 		}
 		return nil
 	}
-	if !g.provesKey(proof) && g.log.Barrier(ctx) != nil { // The key may be newer than this node's charter.
+	if !g.provesKey("", proof) && g.log.Barrier(ctx) != nil { // The key may be newer than this node's charter.
 		return Caller{}, nil, refusal
 	}
 	if err := confirm(ctx); err != nil {
@@ -76,13 +99,13 @@ func (g *Gate) AuthenticateForRestore(ctx context.Context, proof string) (Caller
 	if err := g.log.Barrier(ctx); err != nil { // The key may have been replaced.
 		return Caller{}, fail.Unavailable(fail.ThePool, err)
 	}
-	if !g.provesKey(proof) {
+	if backup, signed, _ := strings.Cut(proof, ":"); backup == "" || !g.provesKey(backup, signed) {
 		return Caller{}, refusal
 	}
 	return builtInCallers["provider"], g.CheckSettings(ctx)
 }
 
-func (g *Gate) provesKey(proof string) bool {
+func (g *Gate) provesKey(backup, proof string) bool {
 	parts, pact := strings.SplitN(proof, ".", 1+keyProofKeys), g.index.Charter()
 	until, err := strconv.ParseInt(parts[0], 10, 64)
 	self := pact.Provider(g.id)
@@ -91,6 +114,6 @@ func (g *Gate) provesKey(proof string) bool {
 	}
 	return slices.ContainsFunc(parts[1:], func(text string) bool {
 		signature, err := base64.RawURLEncoding.DecodeString(text)
-		return err == nil && ed25519.Verify(self.Key, keyProofMessage(pact.Pool, g.id, until), signature)
+		return err == nil && ed25519.Verify(self.Key, keyProofMessage(pact.Pool, g.id, backup, until), signature)
 	})
 }

@@ -33,7 +33,7 @@ func proofBy(signer string) string {
 func TestANodeThatLagsTakesNoProofOfAReplacedKey(t *testing.T) {
 	for _, signer := range []string{"alpha", "next"} {
 		inPool(t, options{Nodes: 2}, func(w world) {
-			_, err := w.replaceKeyBehind().AuthenticateForRestore(w.ctx(), proofBy(signer))
+			_, err := w.replaceKeyBehind().AuthenticateForRestore(w.ctx(), access.NewRestoreProof("test", "alpha", []byte{1}, time.Now(), providertest.Key(signer)))
 			if signer == "next" {
 				require.NoError(w, err)
 			} else {

@@ -64,7 +64,7 @@ func (g *Gate) saveLogins(ctx context.Context, next client.Logins) error {
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(loginsKey, record))
 		if narrows(was, next) && g.book.PoolVersion() >= 5 {
-			txn.Puts = append(append(txn.Puts, g.seals.Order(EveryLogin)...), book.Put{Key: narrowedKey, Value: []byte("true")})
+			txn.Puts = append(txn.Puts, g.seals.Order(EveryLogin)...)
 		}
 		return nil
 	})

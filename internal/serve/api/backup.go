@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
@@ -31,9 +32,14 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 	arrived, stop := s.provider.BeginRestore(ctx)
 	defer stop()
 	var refusal error
-	body := upload{c.lease, bufio.NewReader(c.Request.Body), sync.OnceValue(func() error {
+	hash := sha256.New()
+	body := upload{c.lease, bufio.NewReader(io.TeeReader(c.Request.Body, hash)), sync.OnceValue(func() error {
 		// The work that follows is not cut off, since that would leave the book closed.
-		if refusal = c.lease.settle(); refusal == nil {
+		switch refusal = c.lease.settle(); {
+		case refusal != nil:
+		case !access.NamesBackup(c.lease.keyProof, hash.Sum(nil)):
+			refusal = invalid("body", "is not the backup that the proof of the key names; nothing was restored")
+		default:
 			refusal = arrived(ctx)
 		}
 		return refusal

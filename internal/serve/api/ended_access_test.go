@@ -190,16 +190,19 @@ func TestEndingLoginsLeavesTheBuiltInOperatorsAlone(t *testing.T) {
 	s.requireWorking(left, true)
 }
 
-func TestAWebhookFromBeforeTheGateEndsOnceAnyLoginIsShutOutAfterIt(t *testing.T) {
+func TestALoginsWebhookFromBeforeTheGateStopsThereUntilItIsPutAgain(t *testing.T) {
 	t.Parallel()
 	s := newStay(t, 4)
 	s.token = withLogin(s)
 	left := s.leaveBehind()
 	s.setLogins(func(l *client.Logins) { l.Roles = l.Roles[:1] })
-	require.NoError(t, s.Book.PassGate(t.Context(), 5))
 	require.True(t, left["a webhook"]() && left["a pass"](), "version 4 ends neither")
+	require.NoError(t, s.Book.PassGate(t.Context(), 5))
+	require.False(t, left["a webhook"]())
 	s.setLogins(func(l *client.Logins) { l.Roles = l.Roles[1:] })
 	require.False(t, left["a webhook"]() || left["a pass"]())
+	require.NoError(t, putWebhook(t.Context(), s.owner.WithToken(s.token)))
+	require.True(t, left["a webhook"]())
 }
 
 func TestEachUserOfALoginGetsItsOwnSecretForAWebhook(t *testing.T) {

@@ -180,7 +180,7 @@ var otherLateOrders = map[string]lateOrder{
 var statedLateOrders = map[string]lateOrder{
 	"a restore, after another": lateRestore(func(backup []byte) try {
 		return func(ctx context.Context, c *client.Client) error {
-			return errOf(c.Restore(ctx, bytes.NewReader(backup), keyProofOf("alpha")))
+			return errOf(c.Restore(ctx, bytes.NewReader(backup), restoreProof("alpha", backup)))
 		}
 	}),
 	"a custodian's alarm, after its retry and a recovery": lateAlarm,

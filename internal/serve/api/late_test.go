@@ -218,7 +218,7 @@ func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*
 	} else { // The Go client's own restore would first ask for a basis.
 		orders["a restore, after another"] = lateRestore(func(backup []byte) try {
 			return func(ctx context.Context, c *client.Client) error {
-				return c.Do(ctx, client.Request{Method: "POST", Path: "/v1/restore", Body: backup, KeyProof: keyProofOf("alpha")}, nil)
+				return c.Do(ctx, client.Request{Method: "POST", Path: "/v1/restore", Body: backup, KeyProof: restoreProof("alpha", backup)}, nil)
 			}
 		})
 	}

@@ -78,7 +78,7 @@ func (n wholeNode) request(pattern, query string, body io.Reader) *http.Request 
 	path = strings.TrimSuffix(wildcard.ReplaceAllString(path, "0b9e4c6e-53d1-4f0a-9a43-6f1f5d0c2a11"), "{$}")
 	r := httptest.NewRequest(method, path+query, body)
 	r.Header.Set("Authorization", "Bearer "+n.token)
-	r.Header.Set(client.KeyProofHeader, access.NewKeyProof("test", "alpha", time.Now(), providertest.Key("alpha")))
+	r.Header.Set(client.KeyProofHeader, access.NewRestoreProof("test", "alpha", []byte{0}, time.Now(), providertest.Key("alpha")))
 	return r
 }
 

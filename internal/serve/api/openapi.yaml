@@ -1086,7 +1086,7 @@ components:
     keyProof:
       name: Airpact-Key-Proof
       in: header
-      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority. A restore takes nothing else.
+      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority. A restore takes only a proof of its own, which names the backup's SHA-256.
       schema: {type: string}
     page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
     live: {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}

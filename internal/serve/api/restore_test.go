@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -37,13 +39,16 @@ func TestALongRestoreIsAnswered(t *testing.T) {
 		slow.Do(func() { time.AfterFunc(sendWait+time.Second, n.BookLog.Release) })
 		return providertest.Hold
 	})
-	done, err := n.owner.Restore(ctx, &backup, keyProofOf("alpha"))
+	done, err := n.owner.Restore(ctx, &backup, restoreProof("alpha", backup.Bytes()))
 	require.NoError(t, err)
 	require.Positive(t, done.Added)
 }
 
-func keyProofOf(id string) string {
-	return access.NewKeyProof("test", id, time.Now(), providertest.Key(id))
+func restoreProof(id string, backup []byte) string { return restoreProofBy(id, id, backup) }
+
+func restoreProofBy(signer, id string, backup []byte) string {
+	sum := sha256.Sum256(backup)
+	return access.NewRestoreProof("test", id, sum[:], time.Now(), providertest.Key(signer))
 }
 
 // foundBook loses the book of a provider of one node, and returns that node as 'airpact charter found-book' leaves it.
@@ -56,7 +61,7 @@ func (n *testNode) foundBook(t *testing.T, pool *providertest.Pool) *testNode {
 
 // restore does what 'airpact restore' does at alpha, and gives the node's clients the new credentials.
 func (n *testNode) restore(t *testing.T, backup []byte) *client.Restored {
-	done, err := n.owner.Restore(t.Context(), bytes.NewReader(backup), keyProofOf("alpha"))
+	done, err := n.owner.Restore(t.Context(), bytes.NewReader(backup), restoreProof("alpha", backup))
 	require.NoError(t, err)
 	for _, role := range done.Retired {
 		token, r := rotation(role, "alpha")
@@ -107,19 +112,19 @@ func TestOnlyTheProvidersKeyRestoresAndOnlyUntilACallerWrites(t *testing.T) {
 	try := func(c *client.Client, proof string) error {
 		return errOf(c.Restore(ctx, bytes.NewReader(older.Bytes()), proof))
 	}
-	failure(t, 409, try(n.owner, keyProofOf("alpha")))
+	failure(t, 409, try(n.owner, restoreProof("alpha", older.Bytes())))
 
 	n = n.foundBook(t, pool)
 	failure(t, 401, try(n.owner, ""))
-	failure(t, 401, try(n.owner, access.NewKeyProof("test", "alpha", time.Now(), providertest.Key("bravo"))))
-	require.NoError(t, try(n.owner.WithToken(""), keyProofOf("alpha")))
+	failure(t, 401, try(n.owner, restoreProofBy("bravo", "alpha", older.Bytes())))
+	require.NoError(t, try(n.owner.WithToken(""), restoreProof("alpha", older.Bytes())))
 	n.restore(t, older.Bytes())
 	require.NoError(t, n.owner.ConfirmCredential(ctx, issued.ID))
 	n.restore(t, newer.Bytes())
 	failure(t, 401, errOf(n.owner.WithToken(issued.Token).Flight(ctx, "f")))
 
 	file(t, n.operator, "g", plan(pad(1)))
-	failure(t, 409, try(n.owner, keyProofOf("alpha")))
+	failure(t, 409, try(n.owner, restoreProof("alpha", older.Bytes())))
 	require.True(t, n.restore(t, newer.Bytes()).Repeated)
 	require.NoError(t, errOf(n.operator.Flight(ctx, "g")))
 }
@@ -154,7 +159,7 @@ func TestARestoreDoesNotOutliveTheKeyThatBeganIt(t *testing.T) {
 	require.NoError(t, n.owner.Backup(ctx, &backup))
 	n = n.foundBook(t, pool)
 	body := backup.Bytes()
-	conn := n.begin(t, "POST /v1/restore", "none\r\n"+client.KeyProofHeader+": "+keyProofOf("alpha"), len(body))
+	conn := n.begin(t, "POST /v1/restore", "none\r\n"+client.KeyProofHeader+": "+restoreProof("alpha", body), len(body))
 	_, err := conn.Write(body[:len(body)-1])
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return n.server.scheduler.InProgress(Write) == 1 }, time.Minute, time.Millisecond)
@@ -216,4 +221,27 @@ func TestARestoreLeavesOffACredentialThatIsSwitchedOff(t *testing.T) {
 	n.Reconfigure(t, func(c *provider.Config) { c.Credentials.Emergency = "" })
 	n = n.foundBook(t, pool)
 	require.Equal(t, []string{"operator", "provider"}, n.restore(t, backup.Bytes()).Retired)
+}
+
+func TestAnOverheardProofRestoresNoOtherBackup(t *testing.T) {
+	t.Parallel()
+	pool, ctx := providertest.New(t, providertest.Options{}), t.Context()
+	n := serve(t, pool, "alpha-1")
+	var other, meant bytes.Buffer
+	require.NoError(t, n.owner.Backup(ctx, &other))
+	file(t, n.operator, "f", plan(pad(0)))
+	require.NoError(t, n.owner.Backup(ctx, &meant))
+	n = n.foundBook(t, pool)
+	try := func(backup []byte, proof string) error {
+		return errOf(n.owner.Restore(ctx, bytes.NewReader(backup), proof))
+	}
+
+	ofCharter, ofRestore := access.NewKeyProof("test", "alpha", time.Now(), providertest.Key("alpha")), restoreProof("alpha", meant.Bytes())
+	_, signed, _ := strings.Cut(ofRestore, ":")
+	for _, proof := range []string{ofCharter, ":" + ofCharter, fmt.Sprintf("%x:%s", sha256.Sum256(other.Bytes()), signed)} {
+		failure(t, 401, try(other.Bytes(), proof))
+	}
+	failure(t, 400, try(other.Bytes(), ofRestore))
+	failure(t, 400, try(append(other.Bytes(), make([]byte, 128<<10)...), ofRestore)) // The hash is checked only at the body's end.
+	require.NoError(t, try(meant.Bytes(), ofRestore))
 }

@@ -253,7 +253,7 @@ func eachReversal(t *testing.T, transport http.RoundTripper) {
 		var backup bytes.Buffer
 		require.NoError(t, n.owner.Backup(t.Context(), &backup))
 		restore := func(ctx context.Context, c *client.Client) error {
-			return errOf(c.Restore(ctx, bytes.NewReader(backup.Bytes()), keyProofOf("alpha")))
+			return errOf(c.Restore(ctx, bytes.NewReader(backup.Bytes()), restoreProof("alpha", backup.Bytes())))
 		}
 		token, r := rotation("provider", "alpha") // A restore switches the provider's credential off.
 		return reversal{

@@ -233,7 +233,7 @@ func TestABackupRestoresOnlyAtItsOwnProvider(t *testing.T) {
 	require.NoError(t, alpha.owner.Backup(ctx, &backup))
 	alpha = alpha.foundBook(t, pool)
 
-	failure(t, 400, errOf(bravo.owner.Restore(ctx, io.MultiReader(bytes.NewReader(backup.Bytes())), keyProofOf("bravo"))))
+	failure(t, 400, errOf(bravo.owner.Restore(ctx, io.MultiReader(bytes.NewReader(backup.Bytes())), restoreProof("bravo", backup.Bytes()))))
 	alpha.restore(t, backup.Bytes())
 	require.NoError(t, send("GET", "/v1/subscriptions/s", nil)(ctx, alpha.operator))
 	require.NoError(t, alpha.operator.Unsubscribe(ctx, "s"))

@@ -136,7 +136,7 @@ func TestARestoreThatCannotMatchItsFlightsRefuses(t *testing.T) {
 	n.Reconfigure(t, mistypeSecret)
 	n = serve(t, pool, "alpha-1")
 	for _, backup := range []*bytes.Buffer{&present, &earlier} {
-		require.Equal(t, "secret", failure(t, 400, errOf(n.owner.Restore(ctx, backup, keyProofOf("alpha")))).Field)
+		require.Equal(t, "secret", failure(t, 400, errOf(n.owner.Restore(ctx, backup, restoreProof("alpha", backup.Bytes())))).Field)
 	}
 	require.NoError(t, n.Book.Scan(book.Prefix("f1d"), func(string, []byte) bool { require.Fail(t, "a flight was restored"); return false }))
 }

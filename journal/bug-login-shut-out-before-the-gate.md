@@ -1,0 +1,13 @@
+# A login that was shut out before the gate kept its webhook
+
+**Found by.** Independent testing of 89deb96.
+
+**How it showed.** A contractor's role was withdrawn under pool version 4. After the gate, the contractor's webhook was still sent each new flight.
+
+**Cause.** A grant of version 4 names only the issuer. Such grants ended only when somebody was shut out under version 5.
+
+**Fix.** They all end at the gate. Noting a narrowing under version 4 would miss each one that 89deb96 made, since that kept neither the earlier settings nor an event.
+
+**Cost.** Every webhook that a login put stops at the gate until it is put again. Passes that such a user had read last until their flights end, unless logins are turned off and on.
+
+**Test.** `TestALoginsWebhookFromBeforeTheGateStopsThereUntilItIsPutAgain`. It replaces a test which demanded that the webhook outlast the gate.
