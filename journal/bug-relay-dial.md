@@ -6,6 +6,6 @@
 
 **Cause.** TCP, TLS and the relay's greeting take three round trips, and were given a fixed 1 s.
 
-**Fix.** The dial gets 1 s and three of the charter's round trips. From a round trip of about 1 s, the write that opens the connection can still run out of its own time and get 503. The dial goes on, and the next write uses it.
+**Fix.** The dial gets 1 s and three of the charter's round trips. From a round trip of about 1 s, the write that opened the connection still ran out of its own time. So from 300 ms, nodes keep these connections open with a small request each 5 s. A write can still get 503 in the seconds after either node starts.
 
-**Test.** `TestAWriteIsRelayedOverASlowLink`.
+**Test.** `TestAWriteIsRelayedOverASlowLink` and `TestTheFirstWriteOverAVerySlowLinkFindsItsConnectionOpen`.

@@ -60,7 +60,7 @@ func (s *Server) view(caller *token.Caller) *view {
 	if caller == nil || caller.Provider == s.Provider {
 		v.nativeManager = s.usses.subject()
 	} else { // A rival's USS is notified by its own provider's node.
-		v.nativeManager = pact.Standard.Senders[caller.Provider]
+		v.nativeManager = s.senderOf(caller.Provider)
 	}
 	if n, _ := pact.Node(s.Node); n != nil {
 		v.nodeURL = n.URL

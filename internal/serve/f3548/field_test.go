@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
@@ -153,11 +152,12 @@ func TestARivalsNodeNamesTheSenderThatTheCharterLists(t *testing.T) {
 	require.Equal(t, "airpact:bravo", managerAtBravo("bravo"))
 }
 
-func TestKnownIssueARivalsNodeCannotNameASenderThatTheCharterLacks(t *testing.T) {
+func TestARivalsNodeAsksForASenderThatTheCharterLacks(t *testing.T) {
 	r := withClientCredentials(t, func(c *charter.Charter) { c.Standard.Senders = nil })
 	r.reserve(spot{}, 0)
-	manager := r.client("alpha", "uss", allScopes).at("bravo").search(intents, spot{}).Get("0.manager").String()
-	known.Issue(t, manager == "account-7", "a rival's node shows the manager %q, and the news comes from account-7", manager)
+	uss := r.client("alpha", "uss", allScopes).at("bravo")
+	require.Eventually(t, func() bool { return r.nodes["bravo"].server.senderOf("alpha") != "" }, time.Minute, time.Millisecond)
+	require.Equal(t, "account-7", uss.search(intents, spot{}).Get("0.manager").String())
 }
 
 func TestASubscriptionThatIsUpdatedWithNoStartBeginsNow(t *testing.T) {

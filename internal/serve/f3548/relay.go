@@ -113,8 +113,9 @@ func (r *relay) Addr() net.Addr { return &net.UnixAddr{Name: "mesh"} }
 
 // serve answers relayed writes until ctx ends, and then finishes those that it has begun.
 // They get no more trust than any other request.
-func (r *relay) serve(ctx context.Context, server *http.Server) {
+func (r *relay) serve(ctx context.Context, server *http.Server, sender http.HandlerFunc) {
 	only := http.NewServeMux()
+	only.Handle("GET "+senderPath, sender)
 	only.Handle("/dss/v1/", server.Handler)
 	server.Handler, server.Protocols = only, onlyHTTP2()
 	server.BaseContext = func(net.Listener) context.Context { return api.AsRelayed(context.WithoutCancel(ctx)) }

@@ -40,7 +40,26 @@ func TestAWriteIsRelayedOverASlowLink(t *testing.T) {
 		const roundTripMS = 600
 		r := newRig(t, func(c *charter.Charter) { c.RoundTripMS = roundTripMS })
 		one, _ := twoRivals(r)
-		r.nodes["bravo"].dialing = func() { time.Sleep(3 * roundTripMS * time.Millisecond) } // TCP, TLS and the greeting
+		r.slowDials(roundTripMS * time.Millisecond)
+		one.at("bravo").create(r.intent(spot{}))
+	})
+}
+
+func (r *rig) slowDials(roundTrip time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nodes["bravo"].dialing = func() { time.Sleep(3 * roundTrip) } // TCP, TLS and the greeting
+	r.Cleanup(func() { time.Sleep(3 * roundTrip) })                 // One may still be under way.
+}
+
+func TestTheFirstWriteOverAVerySlowLinkFindsItsConnectionOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTripMS = 1400
+		r := newRig(t, func(c *charter.Charter) { c.RoundTripMS = roundTripMS })
+		r.slowDials(roundTripMS * time.Millisecond)
+		time.Sleep(10 * time.Minute)
+		r.setClock(time.Now())
+		one, _ := twoRivals(r)
 		one.at("bravo").create(r.intent(spot{}))
 	})
 }

@@ -146,6 +146,9 @@ func newRigWith(t *testing.T, tokens map[string]token.Source, edits ...func(*cha
 			Tokens: cmp.Or[token.Source](tokens[id], issuerKeys()[id].Signer), Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
 		}, n.api)
 		n.server = s
+	}
+	for _, n := range r.nodes { // They call each other.
+		s := n.server
 		var running sync.WaitGroup
 		life, stop := context.WithCancel(t.Context())
 		n.stop = stop
@@ -259,8 +262,11 @@ func (n *testNode) Dial(ctx context.Context, to string) (net.Conn, error) {
 	if n.rig.nodes[to].Available() != nil {
 		return nil, errors.New("unreachable")
 	}
-	if n.dialing != nil {
-		n.dialing()
+	n.rig.mu.Lock()
+	dialing := n.dialing
+	n.rig.mu.Unlock()
+	if dialing != nil {
+		dialing()
 	}
 	near, far := net.Pipe()
 	go n.rig.nodes[to].onStream(n.provider, far)

@@ -81,6 +81,8 @@ type Server struct {
 	notifier *notifier
 	learner  *learner
 	turns    *turns.Line
+	// senders has, by provider, the subject that its nodes say they notify as.
+	senders sync.Map
 }
 
 // call is a request whose token has been checked.
@@ -126,7 +128,8 @@ func New(config Config, to *api.Server) *Server {
 // Run takes relayed writes, sends notifications and learns priorities until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
-	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
+	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer(), s.serveSender) })
+	parts.Go(func() { s.askRivals(ctx) })
 	parts.Go(func() { s.notifier.run(ctx) })
 	parts.Go(func() { s.showForks(ctx) })
 	parts.Go(func() { s.usses.learnSubject(ctx) })

@@ -75,3 +75,25 @@ func TestUrgentWritesWaitForNoTurn(t *testing.T) {
 		require.Zero(t, time.Since(began))
 	})
 }
+
+func TestALongCorridorGetsATurnOnlyWhereItLost(t *testing.T) {
+	holdsUp := func(lengthM, rivalAtM float64) (rivalWaits bool) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, plainOverlap)
+			slow, quick := twoRivals(r)
+			key, path := []string{quick.create(r.intent(spot{})).ovn()}, intents+uuid.NewString()
+			for range 2 {
+				slow.call(http.StatusConflict, http.MethodPut, path, with(r.intent(spot{}, spot{eastM: lengthM}), "key", []string{uuid.NewString()}))
+			}
+			overtaking := meanwhile(func() gjson.Result {
+				return quick.call(http.StatusCreated, http.MethodPut, intents+uuid.NewString(), with(r.intent(spot{eastM: rivalAtM}), "key", key))
+			})
+			rivalWaits = len(overtaking) == 0
+			<-overtaking
+		})
+		return rivalWaits
+	}
+	require.True(t, holdsUp(1000, 0))
+	require.True(t, holdsUp(15_000, 0))
+	require.False(t, holdsUp(15_000, 15_000))
+}

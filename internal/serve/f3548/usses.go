@@ -82,7 +82,7 @@ func (u *usses) subject() (name string) {
 func (u *usses) learnSubject(ctx context.Context) {
 	for ; u.Tokens != nil && ctx.Err() == nil; attempts.Pause(ctx, time.Second) {
 		if name, known := u.Tokens.Subject(); known {
-			if listed := u.Registry.Index().Charter().Standard.Senders[u.Provider]; listed != name {
+			if listed := u.Registry.Index().Charter().Standard.Senders[u.Provider]; listed != "" && listed != name {
 				u.Logger.Warn("amend the charter's standard.senders, or USSs that read at rivals' nodes may refuse this node's notifications",
 					"provider", u.Provider, "subject", name, "listed", listed)
 			}

@@ -17,6 +17,8 @@ type Race struct {
 	Plan              *geo.Plan
 	// Lost says that the write has priority 0, and was refused for its key. A higher priority gets a claim.
 	Lost bool
+	// Missing is what its key lacked.
+	Missing []*Reference
 	// Won says that it was granted.
 	Won bool
 }
@@ -31,7 +33,7 @@ func (f *filing) noteRace(result *Result) *Result {
 		return result
 	}
 	lost := len(result.Missing) > 0 && f.put.GetPriority() == 0 && f.lacks != nil
-	(*watch)(Race{Provider: f.party, Manager: f.Manager, ID: f.id, Plan: f.plan, Lost: lost, Won: result.Outcome == Done})
+	(*watch)(Race{Provider: f.party, Manager: f.Manager, ID: f.id, Plan: f.plan, Lost: lost, Missing: result.Missing, Won: result.Outcome == Done})
 	if lost {
 		result.Relist = func(ctx context.Context) *Result { return f.relist(ctx, result) }
 	}

@@ -1,16 +1,18 @@
 package turns
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
 const (
 	// marginM is over half of the distance within which a standard key needs a neighbour's token.
 	marginM = 30
-	// widestM is the widest plan that gets a turn. Short flights must not queue behind a corridor.
+	// widestM is the widest sky that a turn covers. Short flights must not queue behind a corridor.
 	widestM   = 10_000
 	mostBoxes = 16
 )
@@ -39,6 +41,34 @@ func skyOf(p *geo.Plan) sky {
 }
 
 func (s *sky) isLocal() bool { return s.whole.Fits(widestM) }
+
+// narrow cuts a corridor's sky down to where it meets the newest reference that its key lacked, which is where it lost its race.
+func (s *sky) narrow(missing []*registry.Reference) {
+	if s.isLocal() || len(missing) == 0 {
+		return
+	}
+	winner := slices.MaxFunc(missing, func(a, b *registry.Reference) int { return cmp.Compare(a.Granted, b.Granted) })
+	corridor := s.boxes
+	s.boxes = nil
+	for _, theirs := range skyOf(winner.Plan).boxes {
+		if i := slices.IndexFunc(corridor, theirs.Meets); i >= 0 && !s.add(theirs) {
+			s.add(corridor[i])
+		}
+	}
+}
+
+// add takes in a box, unless the sky would then be too wide.
+func (s *sky) add(b geo.Box) bool {
+	whole := b
+	if len(s.boxes) > 0 {
+		whole = s.whole.Union(b)
+	}
+	if !whole.Fits(widestM) {
+		return false
+	}
+	s.whole, s.boxes = whole, append(s.boxes, b)
+	return true
+}
 
 func (s *sky) meets(other *sky) bool {
 	switch {

@@ -207,6 +207,7 @@ func (l *Line) find(w write) *contender {
 // join puts a loser in the line, if it is due a turn.
 func (l *Line) join(r registry.Race, lostBefore bool) {
 	p := &contender{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
+	p.sky.narrow(r.Missing)
 	held := 0
 	for _, other := range l.contenders {
 		if other.provider == p.provider {
