@@ -26,3 +26,11 @@ func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
 	r.awaitProgress(0)
 	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")
 }
+
+func TestKnownIssueATokenThatARivalRelayedIsGoodForOtherWrites(t *testing.T) {
+	r := newRig(t)
+	one, _ := twoRivals(r)
+	relayed := one.at("bravo").create(r.intent(spot{}))
+	rival := client{rig: r, node: "alpha", bearer: one.bearer}
+	known.Issue(t, !rival.changes(relayed, r.intent(spot{eastM: 5000})), "the token that a rival's node had seen moved the intent")
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -188,9 +189,14 @@ func busyMachine(t testing.TB, edits ...func(*charter.Charter)) (*Machine, *traf
 
 // The figure of a released version never changes. It must be the same on every processor.
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
-	m, _ := busyMachine(t, func(c *charter.Charter) { c.SetInForce(4) })
-	hash := m.state.Load().hash([32]byte{})
-	require.Equal(t, "7561bb53cb673a8bf7cc909ed6f3908c2089c9cfe12d5aff245cccb1cac03b82", hex.EncodeToString(hash[:]))
+	for version, want := range map[versions.Pool]string{
+		4: "7561bb53cb673a8bf7cc909ed6f3908c2089c9cfe12d5aff245cccb1cac03b82",
+		5: "79be2990d8af5042cd89d759e13bd3b53911432d5f804d196e84f6f639a53522",
+	} {
+		m, _ := busyMachine(t, func(c *charter.Charter) { c.SetInForce(version) })
+		hash := m.state.Load().hash([32]byte{})
+		require.Equal(t, want, hex.EncodeToString(hash[:]), "at pool version %d", version)
+	}
 }
 
 func TestFormat3KnowsNeitherDownNorAnActivatedStart(t *testing.T) {
