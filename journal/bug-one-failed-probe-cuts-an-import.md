@@ -1,13 +1,15 @@
-# One failed probe cut a long import
+# One failed probe ended a long import
 
 **Found by.** Independent testing of the fixes to 89deb96.
 
-**How it showed.** A proxy reloaded during an upload of 40 s, and refused new connections for a second. The Python package cut the sound upload 6 s later.
+**How it showed.** A proxy reloaded during an upload of 40 s, and refused new connections for a second. The Python package cut the upload 6 s later, and made no other try.
 
-**Cause.** The first failed probe ended the renewals of the try for good, in TypeScript too.
+**Cause.** A failed probe ends a try, since its connection may be dead. By then the try had used up the time for repeats. TypeScript did the same.
 
-**Fix.** Probes go on. A try still ends after 6 s with no sign of life. Since its connection may be dead, it also ends ten minutes after a failed probe.
+**Fix.** If the node still answers, an import's longest try now counts as 6 s of that time, so it is repeated.
 
-**Cost.** A connection that dies silently in a break of under 6 s is given up after ten minutes, and not 6 s.
+The first attempt let a try go on once probes succeeded again. That brought back the hang on a connection that dies silently in a break of 5 s, which looks the same.
 
-**Test.** `test_an_import_outlasts_a_failed_probe_but_not_for_ever`, and "an import outlasts a failed probe" in TypeScript.
+**Cost.** The file is sent twice.
+
+**Test.** `test_an_import_that_is_cut_late_is_repeated`, and its namesake in TypeScript.

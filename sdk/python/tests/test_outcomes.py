@@ -1,7 +1,6 @@
 """What a call says has happened, when a part of it fails."""
 
 import asyncio
-import contextlib
 import datetime
 import json
 import os
@@ -167,20 +166,17 @@ class Outcomes(unittest.TestCase):
 
         simulate(call())
 
-    def test_an_import_outlasts_a_failed_probe_but_not_for_ever(self) -> None:
-        async def call(takes_s: float) -> None:
-            async def answer(request: httpx.Request) -> httpx.Response:
-                await asyncio.sleep(takes_s if now() == 0 else 0)
-                if 10 < now() < 12:
-                    raise httpx.ConnectError("")
-                return ok(request)
+    def test_an_import_that_is_cut_late_is_repeated(self) -> None:
+        async def answer(request: httpx.Request) -> httpx.Response:
+            await asyncio.sleep(60 if request.method == "PUT" else 0)
+            if 40 < now() < 42:
+                raise httpx.ConnectError("")
+            return ok(request)
 
-            with contextlib.suppress(OutcomeUnknown):
-                await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
-            self.assertAlmostEqual(now(), min(takes_s, 617), delta=3)
+        async def call() -> None:
+            await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
 
-        simulate(call(40))
-        simulate(call(3600))
+        simulate(call())
 
     def test_an_import_is_tried_again_once_its_node_cannot_be_reached(self) -> None:
         async def answer(request: httpx.Request) -> httpx.Response:

@@ -143,10 +143,12 @@ export class Caller {
   }
 
   async #persist(tries: Tries, until: number): Promise<Answer | { cause: unknown }> {
+    let sparedMs = 0;
     const { signal, streams = false } = tries.call;
     let cause: unknown, mayMend = false;
     for (let pause = firstPauseMs; ; pause = Math.min(2 * pause, longestPauseMs)) {
       for (const node of this.nodes.inOrder(streams)) {
+        const began = performance.now();
         try {
           await this.#authorize(tries);
           const answer = await this.#attempt(tries, node), { ok, status, headers } = answer.response;
@@ -165,11 +167,14 @@ export class Caller {
         }
         node.shun();
         mayMend ||= !isUntrusted(cause);
-        if (performance.now() >= until) return { cause };
+        // An import that is cut late, at a node that lives, must still have time for a repeat.
+        const lives = performance.now() - node.heard < attemptMs / 2;
+        if (isLasting(tries.call) && this.retryForMs > 0 && lives) sparedMs = Math.max(sparedMs, performance.now() - began - attemptMs);
+        if (performance.now() >= until + sparedMs) return { cause };
       }
       if (!mayMend) return { cause }; // Waiting will help at no node.
       // The random part keeps refused clients from returning in step.
-      await sleep(Math.min(pause * (1 + Math.random() / 4), until - performance.now()), signal);
+      await sleep(Math.min(pause * (1 + Math.random() / 4), until + sparedMs - performance.now()), signal);
     }
   }
 

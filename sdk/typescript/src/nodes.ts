@@ -83,16 +83,14 @@ export class Nodes {
     const setLimit = () => setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
     let limit = setLimit();
     const prolong = async (node: Node) => {
-      // A probe fails as a proxy reloads, and the work goes on. But its connection may as well be dead,
-      // even if the node comes back. So after that the work gets long, but not for ever.
-      let latest = Infinity;
-      while (performance.now() < latest && (await sleep(ms / 8, done.signal))) {
-        if (await this.#probe(node, done.signal)) {
-          clearTimeout(limit);
-          if (!done.signal.aborted) limit = setLimit();
-        } else {
-          latest = Math.min(latest, performance.now() + 100 * ms);
-        }
+      // After a failed probe the work's connection may be dead, even if the node comes back.
+      // So later ones only show whether another try is worth making.
+      let unbroken = true;
+      while (await sleep(ms / 8, done.signal)) {
+        if (!(await this.#probe(node, done.signal))) unbroken = false;
+        if (!unbroken) continue;
+        clearTimeout(limit);
+        if (!done.signal.aborted) limit = setLimit();
       }
     };
     if (watched && lasting) void prolong(watched);

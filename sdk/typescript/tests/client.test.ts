@@ -205,11 +205,11 @@ await test("an import is tried again once its node cannot be reached", async () 
   assert.ok((await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50)) < 30_000);
 });
 
-await test("an import outlasts a failed probe", async () => {
+await test("an import that is cut late is repeated", async () => {
   const began = Date.now();
   const send: typeof fetch = async (_, init) => {
-    if (Date.now() === began) await wait(40_000, init?.signal);
-    if (Math.abs(Date.now() - began - 11_000) < 1000) throw new TypeError("fetch failed");
+    if (Date.now() === began) await wait(60_000, init?.signal);
+    if (Math.abs(Date.now() - began - 41_000) < 1000) throw new TypeError("fetch failed");
     return ok();
   };
   assert.ok((await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50)) >= 40_000);

@@ -154,9 +154,11 @@ class Caller:
 
     async def _persist(self, tries: _Tries, until: float) -> tuple[httpx.Response, Node] | Exception:
         pause, may_mend = FIRST_PAUSE_S, False
+        spared_s = 0.0
         error: Exception
         while True:
             for node in self.nodes.in_order(tries.call.streams):
+                began = now()
                 try:
                     answer = await self._attempt(tries, node)
                 except (httpx.RequestError, OSError, _NoToken) as broken:  # A TimeoutError is an OSError.
@@ -172,12 +174,15 @@ class Caller:
                     tries.note_unanswered()
                 node.shun()
                 may_mend = may_mend or not _is_hopeless(error)
-                if now() >= until:
+                # An import that is cut late, at a node that lives, must still have time for a repeat.
+                if tries.call.is_lasting and self._retry_for_s > 0 and now() - node.heard < ATTEMPT_S / 2:
+                    spared_s = max(spared_s, now() - began - ATTEMPT_S)
+                if now() >= until + spared_s:
                     return error
             if not may_mend:  # Waiting will help at no node.
                 return error
             # The random part keeps refused clients from returning in step.
-            await asyncio.sleep(min(pause * random.uniform(1, 1.25), until - now()))
+            await asyncio.sleep(min(pause * random.uniform(1, 1.25), until + spared_s - now()))
             pause = min(2 * pause, LONGEST_PAUSE_S)
 
     async def _attempt(self, tries: _Tries, node: Node) -> httpx.Response:

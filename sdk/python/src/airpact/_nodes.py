@@ -89,14 +89,13 @@ class Nodes:
                 limit.reschedule(now())
 
         async def prolong() -> None:
-            # A probe fails as a proxy reloads, and the work goes on. But its connection may as well be dead,
-            # even if the node comes back. So after that the work gets long, but not for ever.
-            latest = float("inf")
-            while now() < latest:
+            # After a failed probe the work's connection may be dead, even if the node comes back.
+            # So later ones only show whether another try is worth making.
+            unbroken = True
+            while True:
                 await asyncio.sleep(seconds / 8)
-                if not await self._probe(node):
-                    latest = min(latest, now() + 100 * seconds)
-                elif not limit.expired():
+                unbroken = await self._probe(node) and unbroken
+                if unbroken and not limit.expired():
                     limit.reschedule(now() + seconds)
 
         async with asyncio.timeout(seconds) as limit:
