@@ -83,13 +83,14 @@ func (b *browser) until(format string, args ...any) {
 }
 
 // hold keeps back the page's requests for which an expression of path and method is true, and lists them in held.
+// The page's wait for an answer starts again at their release.
 func (b *browser) hold(which string) {
 	b.run(`const fetch = window.fetch; window.held = []; window.holding = true;
 		window.fetch = async (path, options) => {
 			const { method } = options;
 			if (!window.holding || !(%s)) return fetch(path, options);
 			await new Promise((go) => held.push(go));
-			return fetch(path, options);
+			return fetch(path, {...options, signal: AbortSignal.timeout(6000)});
 		}`, which)
 }
 

@@ -142,11 +142,16 @@ func aCorrectedIDIsNotRefused(d *desk) {
 	d.plan("", "38.72", 900)
 	for id, refusal := range map[string]string{"two words": "letters, digits", "taken": "another flight with this id"} {
 		d.set("flight", id)
-		d.press("File this flight")
-		d.sees("#verdict", refusal)
+		require.NotContains(d.t, d.sees("#verdict", refusal), "Clear")
 		d.set("flight", "free")
 		require.NotContains(d.t, d.sees("#verdict", "File this flight"), refusal)
 	}
+	d.hold(`method === "PUT"`)
+	d.press("File this flight")
+	d.until("held.length > 0")
+	d.file(d.own, "free", over(38.68, departure))
+	d.release()
+	require.NotContains(d.t, d.sees("#verdict", "Not filed: you have another flight"), "Clear")
 }
 
 func aLongPasteIsTheCredentialsFault(d *desk) {

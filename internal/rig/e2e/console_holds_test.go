@@ -31,6 +31,7 @@ func (d *desk) planFromPad(id, latitude string) {
 	d.set("above", "takeoff")
 	d.set("takeoff_elevation_m", "400")
 	d.set("climb_m_s", "2")
+	d.set("descent_m_s", "2")
 	d.set("ground_elevation_m", "370, 400")
 }
 
@@ -80,7 +81,7 @@ func aDrawnRouteHoldsItsPads(d *desk) {
 func (d *desk) openLine(id, content string) {
 	d.run(drop, content, id)
 	d.sees("#verdict .needs", "Speed")
-	for name, value := range map[string]string{"flight": id, "depart": departure.Format(inputLayout), "speed_m_s": "20", "climb_m_s": "2", "ground_elevation_m": "370, 400"} {
+	for name, value := range map[string]string{"flight": id, "depart": departure.Format(inputLayout), "speed_m_s": "20", "climb_m_s": "2", "descent_m_s": "2", "ground_elevation_m": "370, 400"} {
 		d.set(name, value)
 	}
 }
@@ -180,7 +181,9 @@ func aDroneInTheAirIsAskedWhereItStarts(d *desk) {
 	d.press("Use the default margins")
 	d.until(`$("#verdict .needs")?.innerText.trim() === "The drone"`)
 	d.set("ends", "lands")
-	d.fileClear("flying")
+	require.NotContains(d.t, d.sees("#verdict", "no report from the drone"), "holds no climb")
+	d.press("Change it all the same")
+	d.sees("#selected h3", "flying")
 	require.True(d.t, d.holds("flying", client.LngLat{-97.2, 38.84}, 460, 0))
 	require.False(d.t, d.holds("flying", client.LngLat{-97.2, 38.84}, 400, 0))
 	require.True(d.t, d.holds("flying", client.LngLat{-97.19, 38.84}, 370, 89*time.Second))

@@ -19,7 +19,8 @@ import (
 )
 
 func TestConsoleInFirefox(t *testing.T) {
-	atDesksIn(t, newFirefox, aDrawnRouteHoldsItsPads, aLineInAFileHoldsItsPads, aNewRouteAsksForItsMargins, aPlaceStaysAPlace, aRestrictionIsNotAReservation)
+	atDesksIn(t, newFirefox, aDrawnRouteHoldsItsPads, aLineInAFileHoldsItsPads, aNewRouteAsksForItsMargins, aPlaceStaysAPlace, aRestrictionIsNotAReservation,
+		aMissionThatEndsAloft, theFormStaysStill)
 }
 
 func TestConsoleKeepsWorkInFirefox(t *testing.T) {
@@ -27,7 +28,7 @@ func TestConsoleKeepsWorkInFirefox(t *testing.T) {
 }
 
 func TestConsoleWithAnIssuerAndTiles(t *testing.T) {
-	atDesks(t, signingInAtTheIssuer, tilesGiveTheGround)
+	atDesks(t, signingInAtTheIssuer, tilesGiveTheGround, streetsComeFromATileServer)
 }
 
 func signingInAtTheIssuer(d *desk) {
@@ -56,7 +57,8 @@ func tilesGiveTheGround(d *desk) {
 	row := append(bytes.Repeat([]byte{400 >> 8, 400 & 255}, west), bytes.Repeat([]byte{370 >> 8, 370 & 255}, side-west)...)
 	config, err := node.ReadConfig(d.home.Dir)
 	require.NoError(d.t, err)
-	config.TerrainDir, config.TerrainErrorM = d.t.TempDir(), new(2.0)
+	config.TerrainDir, config.TerrainErrorM = filepath.Join(d.home.Dir, "terrain"), new(2.0)
+	require.NoError(d.t, os.Mkdir(config.TerrainDir, 0o700))
 	require.NoError(d.t, os.WriteFile(filepath.Join(config.TerrainDir, "N38W098.hgt"), bytes.Repeat(row, side), 0o600))
 	require.NoError(d.t, config.Write(d.home.Dir))
 	require.NoError(d.t, d.home.Restart())
@@ -129,6 +131,7 @@ func TestConsoleInAnOutage(t *testing.T) {
 	b, regions := newBrowser(t), pool.Larkmoor()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: regions})
 	home := p.Nodes[0]
+	require.NoError(t, errOf(operator(t, p.Describe().Providers[0]).File(patient(t), "watched", over(38.70, departure))))
 	b.open(home.URL, home.Credentials().Operator)
 	b.sees("#pool-summary", "All 5 providers agree")
 	p.Nodes[1].Kill()
@@ -151,6 +154,7 @@ func TestConsoleInAnOutage(t *testing.T) {
 	t.Run("the banner names all who are down", func(t *testing.T) {
 		b := b.in(t)
 		b.resize(deskWidth, deskHeight)
+		b.choose("watched")
 		p.Nodes[2].Kill()
 		b.sees("#alert", regions[2].Name)
 		p.Nodes[3].Kill()
@@ -160,6 +164,8 @@ func TestConsoleInAnOutage(t *testing.T) {
 			b.sees("#alert", down.Name)
 		}
 		b.until(`!$("#alert").innerText.includes(%q)`, regions[4].Name)
+		b.sees("#selected p.bad", "This node ")
+		b.sees("#selected h3", "watched")
 		b.screenshot("three-down")
 	})
 }

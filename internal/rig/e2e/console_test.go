@@ -126,7 +126,10 @@ func testConsoleGuards(t *testing.T, home *pool.Node, flights []*client.Flight) 
 	stranger, err := home.Client("")
 	require.NoError(t, err)
 	defer stranger.Close()
-	for _, call := range []string{"GET /console/session", "POST /console/sky", "POST /console/sketch", "GET /console/custody", "GET /console/flight/" + flights[0].Reservation} {
+	for _, call := range []string{
+		"GET /console/session", "POST /console/sky", "POST /console/sketch", "GET /console/custody", "GET /console/flight/" + flights[0].Reservation,
+		"POST /console/gaps", "POST /console/sea", "POST /console/drone/" + flights[0].ID,
+	} {
 		method, path, _ := strings.Cut(call, " ")
 		require.Equal(t, http.StatusUnauthorized, client.StatusOf(stranger.Do(patient(t), client.Request{Method: method, Path: path}, nil)), call)
 	}
@@ -253,6 +256,8 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.set("aircraft", "copter")
 	b.set("speed_m_s", "10")
 	b.set("climb_m_s", "2")
+	b.set("descent_m_s", "2")
+	b.set("ground_elevation_m", "400")
 	b.sees("#verdict", "to 472 m above sea level")
 	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
 		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
@@ -262,9 +267,8 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.screenshot("missing")
 	b.set("speed_m_s", "15")
 	b.set("ends", "neither")
-	b.set("flight", "drawn")
 	b.sees("#verdict", "588 to 612 m above sea level")
-	b.click("#verdict .primary")
+	b.set("flight", "drawn")
 	b.sees("#verdict", "you have another flight with this id")
 	b.set("flight", "dropped")
 	b.set("note", "blood samples")

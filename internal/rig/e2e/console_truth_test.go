@@ -250,6 +250,7 @@ func typingLosesNothing(d *desk) {
 	}
 	d.set("home", "")
 	d.set("climb_m_s", "3")
+	d.set("descent_m_s", "3")
 	d.set("above", "ground")
 	require.Equal(d.t, "400, 420", d.valueOf("ground_elevation_m"))
 	d.sees("#verdict", "Clear")
@@ -387,6 +388,7 @@ func backAfterSigningOut(d *desk) {
 	secrets := d.withSecrets(38.72)
 	d.visit(d.home.URL + "/?again")
 	d.sees("#plan-source", "2 waypoints")
+	d.answer(true)
 	d.click("#sign-out")
 	d.sees("#sign-in", "Paste a credential")
 	d.run("setTimeout(() => history.back())")

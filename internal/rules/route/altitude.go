@@ -56,7 +56,9 @@ func (f *flight) placeOf(it *mission.Item) place {
 		if f.cruiseM == nil {
 			return f.raised(to, mission.Unstated, f.need("altitude_m", nil))
 		}
-		return f.raised(to, mission.Unstated, f.cruiseM[0])
+		to = f.raised(to, mission.Unstated, f.cruiseM[0])
+		f.gaps.TooLow = f.gaps.TooLow || f.isTooLow(to, f.cruiseM[0])
+		return to
 	case mission.GroundAsAtFirst:
 		to.altitude, to.follows, to.height = f.litchiGround(*cmp.Or(it.At, f.firstAt)).plus(exactly(it.AltitudeM)), "", span{}
 		return to
@@ -192,5 +194,6 @@ func (f *flight) groundAt(p place) span {
 	if ground, known := f.level(mission.Ground, &geo.Volume{Center: p.at, RadiusM: min(p.radiusM, maxRadiusM)}); known {
 		return ground
 	}
+	f.gaps.LevelGround = f.gaps.LevelGround || !f.isHome(p)
 	return f.homeAltitude()
 }

@@ -33,7 +33,7 @@ func (f *flight) finish() {
 	case finishes == nil:
 		const goHome = mission.ArduPlane | mission.ArduVTOL
 		f.branch(goHome, func() { f.returnHome(nil) })
-		f.branch(^goHome, f.remain)
+		f.branch(^goHome, f.endAloft)
 	default:
 		for _, finish := range finishes {
 			f.branch(f.flyers, func() { f.finishBy(finish) })
@@ -44,7 +44,7 @@ func (f *flight) finish() {
 func (f *flight) finishBy(finish mission.Finish) {
 	switch finish {
 	case mission.Hover:
-		f.remain()
+		f.endAloft()
 	case mission.Return:
 		f.returnHome(nil)
 	case mission.Land:
@@ -62,8 +62,14 @@ func (f *flight) finishBy(finish mission.Finish) {
 		for k, it := range waypoints {
 			f.navigate(it, waypoints[k+1:])
 		}
-		f.remain()
+		f.endAloft()
 	}
+}
+
+// endAloft is a finish from which no way down is known.
+func (f *flight) endAloft() {
+	f.gaps.EndsAloft = true
+	f.remain()
 }
 
 // remain hovers or circles until the flight's duration is up.
@@ -136,8 +142,10 @@ func (f *flight) returnOnWings(to place, cruise, ground span) {
 	f.cruise(to, others)
 	if f.may(mission.PX4 | mission.VTOLs) { // It comes down as it circles, and may land.
 		f.now.altitude = f.now.altitude.with(ground)
+		f.remain()
+	} else {
+		f.endAloft()
 	}
-	f.remain()
 	f.landBySequence()
 }
 

@@ -115,6 +115,7 @@ type flight struct {
 	followedM float64
 	moves     []move
 	arrivals  []client.Arrival
+	gaps      Gaps
 	wasOpen   bool
 	err       error // the first refusal, after which nothing else is flown
 }
@@ -143,7 +144,7 @@ func (f *flight) plan(cut slicing) (Flight, error) {
 		return Flight{}, refuse("pad_margin_m", "is for a route that rises straight up from a pad or comes straight down on one, and this one may not")
 	}
 	plan, err := f.cover(cut)
-	return Flight{plan, f.arrivals}, err
+	return Flight{plan, f.arrivals, f.gaps}, err
 }
 
 // fail refuses the route's file or waypoints.

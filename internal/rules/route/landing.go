@@ -36,7 +36,7 @@ type landing struct {
 // landingAt returns a landing that no item describes.
 func (f *flight) landingAt(at place, ground span) landing {
 	l := landing{place: at, ground: ground, lowestM: f.groundAt(at).low, aimM: math.Inf(-1)}
-	if home := f.homePosition(); home != nil && f.homes == nil && geo.DistanceM(*home, at.at)+at.radiusM < 1 {
+	if f.isHome(at) {
 		l.lowestM = f.homeAltitude().low // It has stood there.
 	}
 	return l

@@ -17,6 +17,7 @@ func (f *flight) flyLine() {
 		f.ask("above", "the file says what its own heights are above, but not what those that you give are; say ground, sea_level, takeoff or ellipsoid")
 	}
 	f.now, f.flying = f.lineStart(f.placeOf(&items[0])), true
+	f.gaps.StartsAloft, f.gaps.EndsAloft = !f.request.TakesOff, !f.request.Lands
 	for k := range items {
 		f.goTo(f.placeOf(&items[k]))
 		f.arrive(&items[k])

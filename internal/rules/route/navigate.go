@@ -27,7 +27,7 @@ func (f *flight) begin(first *mission.Item) {
 	case isTakeOff(first):
 		f.now = place{at: *first.At, altitude: f.homeAltitude()}
 	case first.Reference != mission.SameAsNow: // The mission begins in the air.
-		f.now, f.flying = f.placeOf(first), true
+		f.now, f.flying, f.gaps.StartsAloft = f.placeOf(first), true, true
 		f.stay(span{}, span{})
 	}
 	f.before = f.now

@@ -47,6 +47,7 @@ type Request client.Route
 type Flight struct {
 	Plan     *geo.Plan
 	Arrivals []client.Arrival
+	Gaps     Gaps
 }
 
 // Fly returns a flight for each of the route's cruising heights, the most wanted

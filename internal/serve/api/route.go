@@ -81,14 +81,19 @@ func (c *Call) flyRoute(in *routeInput) ([]route.Flight, error) {
 	return route.Fly((*route.Request)(in), c.server.config.Terrain)
 }
 
-func previewRoute(_ context.Context, c *Call) error {
+// ReadRoute flies the route of a body that has nothing else.
+func (c *Call) ReadRoute() ([]route.Flight, error) {
 	var in struct {
 		Route *routeInput `json:"route"`
 	}
 	if err := c.Decode(&in); err != nil {
-		return err
+		return nil, err
 	}
-	flights, err := c.flyRoute(in.Route)
+	return c.flyRoute(in.Route)
+}
+
+func previewRoute(_ context.Context, c *Call) error {
+	flights, err := c.ReadRoute()
 	if err != nil {
 		return err
 	}

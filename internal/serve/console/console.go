@@ -78,6 +78,9 @@ func Mount(server *api.Server, config Config) error {
 	server.Handle("GET /console/flight/{reservation}", api.Route{Serve: c.flight})
 	server.Handle("GET /console/custody", api.Route{Serve: c.custody})
 	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
+	server.Handle("POST /console/gaps", api.Route{Serve: routeGaps})
+	server.Handle("POST /console/drone/{flight}", api.Route{Serve: c.drone})
+	server.Handle("POST /console/sea", api.Route{Serve: seaLevel})
 	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
 	server.Handle("POST /console/held", api.Route{Serve: c.held})
 	return nil

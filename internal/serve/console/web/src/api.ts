@@ -66,6 +66,8 @@ export async function callForText(method: string, path: string, body?: string, t
     throw new Refusal(0, "This node does not answer.");
   }
   if (response.ok) return text;
+  // The API's words for an outage tell a program how to try again.
+  if (response.status >= 502) throw new Refusal(response.status, "This node cannot get an answer from the pool just now.");
   const problem = response.headers.get("Content-Type") === "application/json" ? JSON.parse(text).error : undefined;
   throw new Refusal(response.status, problem?.message ?? response.statusText, problem?.field);
 }

@@ -2,14 +2,15 @@
 // It is read again at every poll, so it never outlives what it shows.
 
 import { actionsOf, settle, unsettled } from "./actions";
-import { bySeaLevel, call, messageOf, readFlight, readReservation, Refusal } from "./api";
+import { bySeaLevel, call, flightPath, messageOf, readFlight, readReservation, Refusal } from "./api";
 import { membersOf } from "./details";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
-import { filter, showTimeOf, someHeightsOnly } from "./filter";
+import { filter, hiddenProviders, showTimeOf, someHeightsOnly } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { fitVolumes, map, pastIsRecent, refreshSky, setMarks } from "./map";
 import { markOf } from "./paint";
 import { nameOf, pool, providerLabel } from "./pool";
+import { droneOf, follow, type Position, readPosition } from "./positions";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
 import { timelineOf } from "./timeline";
 import { type Filter, type Flight, isClosed, type Obstacles, type Reservation, sameVolume, type Volume } from "./types";
@@ -19,8 +20,17 @@ const maxChoices = 30;
 const maxCauses = 10;
 const hourMs = 3_600_000;
 
-/** A flight id is known only for the operator's own. Here holds the volumes that were clicked, and fit asks the map to move there once. */
-interface Thing { reservation: string; flight?: string; here?: Volume[]; fit?: boolean }
+interface Thing {
+  reservation: string;
+  /** It is known only for the operator's own. */
+  flight?: string;
+  /** The volumes that were clicked. */
+  here?: Volume[];
+  /** The place that was clicked, if this was opened only for being all that was there. */
+  aloneAt?: Place["circle"];
+  /** Asks the map to move there once. */
+  fit?: boolean;
+}
 /**
  * Once its card is shown, a place stays one until the user chooses from it. In the past, even a
  * choice stays a place, since what was there may have gone or changed.
@@ -44,6 +54,12 @@ function whereAndWhen(volumes: Volume[], here?: Volume[]): Fact[] {
   return [stillHere && ["Where clicked", `${times(stillHere)} · ${altitudes(stillHere)}`], ["When (UTC)", times(volumes)], ["Heights", altitudes(volumes)]];
 }
 
+function lastReport(position?: Position): Fact {
+  if (!position) return false;
+  const { point: [lng, lat], aboveSeaM, timeMs } = position;
+  return ["Last reported", `${clock(timeMs)} · lat ${lat.toFixed(5)}, lng ${lng.toFixed(5)} · ${Math.round(aboveSeaM)} m above sea level`];
+}
+
 function afterAction(): void {
   showAgain();
   void loadSelected();
@@ -62,9 +78,10 @@ async function showCause(flight: Flight, cause: Reservation): Promise<void> {
   showTimeOf(met.length > 0 ? meetings : startOf(cause.volumes) > startOf(flight.volumes) ? cause.volumes : flight.volumes);
 }
 
-function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, here?: Volume[]): void {
+function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, here?: Volume[], position?: Position): void {
   const details = membersOf(flight.detailsText).map(([key, value]): Fact => [JSON.parse(key), value.startsWith('"') ? JSON.parse(value) : value]);
   settle(flight);
+  follow("selected", [droneOf(flight)]);
   const causeList = make("div", "list causes", ...causes.map((cause) => reservationRow(cause, () => showCause(flight, cause))));
   causeList.dataset.token = flight.token;
   card(flight.id, stateBadge(flight.state),
@@ -74,6 +91,7 @@ function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, h
     unsettled(flight.id),
     facts(
       ...whereAndWhen(flight.volumes, here),
+      lastReport(position),
       flight.delay_s > 0 && ["Delayed by", duration(flight.delay_s)],
       ["Priority", String(flight.priority)],
       ["Assurance", flight.assurance === "certified" ? "certified" : make("span", "warn", "majority only")],
@@ -96,7 +114,7 @@ function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
     r.reason !== undefined && make("p", "", r.reason),
     facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], r.zone !== undefined && ["Geozone", r.zone], r.admits && ["Admits", r.admits.join(", ")], ["Reservation", r.id]),
     own ? button("", () => select({ reservation: r.id, flight: own }), "Show it as it is now")
-      : r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
+      : r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only what the whole pool knows, and never its name or details."),
     r.reservation !== undefined && pastMs === undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
   );
   setMarks("selection", { volumes: r.volumes, colour: "#fff" });
@@ -105,22 +123,26 @@ function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
 /** Each loader returns a function that shows what it read, which is called only if the selection is still the same. */
 async function loadThing(thing: Thing): Promise<() => void> {
   const { reservation, here } = thing;
-  const fit = (volumes: Volume[]) => {
-    if (thing.fit) fitVolumes(volumes);
+  const fit = (volumes: Volume[], drone?: Position) => {
+    if (thing.fit) fitVolumes(volumes, drone && [drone.point]);
     thing.fit = false;
   };
   if (!thing.flight) {
     const other = await readReservation(reservation);
     await learnOwnIds([other]);
     thing.flight = ownId(other);
-    if (!thing.flight) return () => (showOther(other, here), fit(other.volumes));
+    if (!thing.flight) {
+      const ward = thing.fit && pool.session?.custody ? await readPosition(`/v1/reservations/${reservation}`) : undefined;
+      return () => (showOther(other, here), fit(other.volumes, ward));
+    }
   }
   const id = thing.flight;
   const [flight, timeline] = await Promise.all([readFlight(id), timelineOf(id)]);
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
   const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
   await learnOwnIds(causes);
-  return () => (showOwn(flight, causes, timeline, here), fit(flight.volumes));
+  const position = flight.state === "accepted" || isClosed(flight) ? undefined : await readPosition(flightPath(id));
+  return () => (showOwn(flight, causes, timeline, here, position), fit(flight.volumes, position));
 }
 
 function placeTitle(count: number, { past, from_ms }: Filter): string {
@@ -136,7 +158,8 @@ async function loadPlace(place: Place): Promise<() => void> {
   const query = async (endMs: number) => {
     const area = { circle, floor_m, ceiling_m, above: "sea_level", start: iso(from_ms), end: iso(endMs) };
     const [path, body] = past ? ["/console/held", { ...shown, circle }] : ["/v1/query", { area }];
-    return (await call<{ reservations: Reservation[] }>("POST", `${path}?${bySeaLevel}`, body)).reservations;
+    const { reservations } = await call<{ reservations: Reservation[] }>("POST", `${path}?${bySeaLevel}`, body);
+    return reservations.filter((r) => r.kind !== "reservation" || !hiddenProviders.has(r.provider));
   };
   const here = await query(until_ms);
   const later = here.length === 0 && !past;
@@ -150,12 +173,13 @@ async function loadPlace(place: Place): Promise<() => void> {
     place.shown = true;
     if (past && only) return showOther(only, undefined, from_ms);
     if (first && only) { // The click was on one thing.
-      selected = thingOf(only);
+      selected = { ...thingOf(only), aloneAt: circle };
       return void loadSelected();
     }
     setMarks("selection");
     card(placeTitle(here.length, shown), false,
       someHeightsOnly() && make("p", "warn", "Only the heights on show were searched."),
+      hiddenProviders.size > 0 && make("p", "warn", `The reservations of ${[...hiddenProviders].map(nameOf).join(", ")} are hidden.`),
       later && make("p", "quiet", found.length > 0 ? "Within the hour after it:" : "Nothing comes within the hour after it."),
       make("div", "list", ...listed.map((r) => reservationRow(r, () => select(past ? { circle, chosen: r.id } : thingOf(r))))),
       found.length > maxChoices && make("p", "quiet", "There are more. Zoom in, or narrow the time or height."),
@@ -169,7 +193,9 @@ export async function loadSelected(): Promise<void> {
   const mine = ++lastBegun;
   const id = "circle" in wanted ? undefined : wanted.flight;
   const show = await ("circle" in wanted ? loadPlace(wanted) : loadThing(wanted)).catch((error) => () => {
-    card(error instanceof Refusal && error.status === 404 ? "It has left the sky" : messageOf(error), false, id !== undefined && unsettled(id));
+    const doubt = id !== undefined && unsettled(id);
+    if (error instanceof Refusal && error.status === 404) card("It has left the sky", false, doubt);
+    else card(id ?? "Not known just now", false, make("p", "bad", messageOf(error)), doubt);
     setMarks("selection");
   });
   if (selected !== wanted || mine < lastShown) return;
@@ -178,9 +204,20 @@ export async function loadSelected(): Promise<void> {
   show();
 }
 
+/** Asks afresh what is at a place that was clicked, since the map now shows other things. It says whether the card must be read again. */
+export function followFilter(): boolean {
+  if (!selected) return false;
+  if ("circle" in selected) selected = { ...selected }; // A reading that is on its way is for the last filter.
+  else if (selected.aloneAt) selected = { circle: selected.aloneAt };
+  else return false;
+  follow("selected", []);
+  return true;
+}
+
 export function select(wanted: Thing | Place | undefined): void {
   selected = wanted;
   showAgain = () => {};
+  follow("selected", []);
   update("selected");
   setMarks("selection");
   if (!wanted) return;

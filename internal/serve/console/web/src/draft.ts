@@ -5,10 +5,9 @@ import { bySeaLevel, call, Refusal } from "./api";
 import { byId, field } from "./dom";
 import { iso, startOf } from "./format";
 import { now } from "./pool";
+import { type Ends, endsOf, isLevel } from "./profile";
 import { hasRoute, path, sketch } from "./route";
-import type { Flight, Volume } from "./types";
-
-const levelM = 3;
+import type { Flight, Gaps, Volume } from "./types";
 
 export const form = byId<HTMLFormElement>("plan");
 
@@ -53,10 +52,7 @@ export const numberIn = (name: string) => field(form, name).valueAsNumber || 0;
 export const underWay = ({ flight }: Original) => flight.state !== "accepted" && startOf(flight.volumes) <= now();
 
 /** Only a level plan on the ground can be moved up or down whole. Any other would leave its climb, or its drone, outside. */
-function canRaise(original: Original): boolean {
-  const spread = (heights: number[]) => Math.max(...heights) - Math.min(...heights);
-  return !underWay(original) && spread(original.shown.map((v) => v.floor_m)) < levelM && spread(original.shown.map((v) => v.ceiling_m)) < levelM;
-}
+const canRaise = (original: Original) => !underWay(original) && isLevel(original.shown);
 
 /**
  * Says why the form's plan, which starts at startMs, would leave a drone outside it. The API takes such a plan unless the
@@ -77,7 +73,9 @@ function show(shown: boolean, ...names: string[]): void {
 /** Shows the boxes for a route, or those that move the volumes of a flight that has been given no new one. */
 export function arrange(original: Original | undefined): void {
   const moving = original !== undefined && !hasRoute();
-  for (const input of boxes()) if ("route" in input.dataset) show(!moving, input.name);
+  // These wait for a file's sketch. Shown at each key and hidden again, they would move the box that is being typed in.
+  const sketched = path().file ? ["altitude_m", "above", "ends"] : [];
+  for (const input of boxes()) if ("route" in input.dataset && !sketched.includes(input.name)) show(!moving, input.name);
   show(!moving, "depart");
   show(moving && (canRaise(original) || numberIn("raise") !== 0), "raise");
   show(moving && (!underWay(original) || numberIn("delay") !== 0), "delay");
@@ -126,18 +124,21 @@ function valueOf(input: HTMLInputElement): unknown {
   return input.name === "home" ? numbers.reverse() : numbers;
 }
 
-function lackOf(ends: unknown, original?: Original): string | undefined {
-  if (ends === "neither") return "no climb or descent";
+function lackOf({ starts_aloft, ends_aloft }: Ends, original?: Original): string | undefined {
   const flying = original !== undefined && underWay(original);
-  return ends === "lands" && !flying ? "no climb" : undefined;
+  const lacking = [starts_aloft && !flying && "climb", ends_aloft && "descent"].filter(Boolean);
+  return lacking.length > 0 ? `no ${lacking.join(" or ")}` : undefined;
 }
 
 async function routePlan(priority: number, original?: Original): Promise<Plan> {
-  const { needs_height, needs_above, is_line } = await sketch(field(form, "line").value);
-  show(needs_height, "altitude_m");
-  show(needs_above, "above");
-  show(is_line, "ends");
   const { file, waypoints } = path();
+  if (waypoints.length === 1) throw new Refusal(400, "has only one waypoint. Add another, or press “Undo point”", "waypoints");
+  const { needs_height, needs_above, is_line } = await sketch(field(form, "line").value);
+  if (file === path().file) {
+    show(needs_height, "altitude_m");
+    show(needs_above, "above");
+    show(is_line, "ends");
+  }
   const departMs = field(form, "depart").valueAsNumber;
   const given: Record<string, unknown> = {};
   for (const input of boxes()) {
@@ -157,24 +158,32 @@ async function routePlan(priority: number, original?: Original): Promise<Plan> {
   if (original) needs.push(...margins.filter((name) => !(name in route)));
   // With no departure, the route is still sent, to learn what else it needs.
   if (!departMs) needs.push("depart");
+  // The API would take the descent to be as fast as the climb, and the ground at a landing to be level with home.
+  if ("climb_m_s" in route && !("descent_m_s" in route)) needs.push("descent_m_s");
   try {
     const { volumes } = await call<{ volumes: Volume[] }>("POST", `/v1/route?${bySeaLevel}`, { route });
-    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs, lacks: is_line ? lackOf(ends, original) : undefined };
+    const gaps = await call<Gaps>("POST", "/console/gaps", { route });
+    if (gaps.too_low) throw new Refusal(400, "puts the route on the ground, or beneath it", "altitude_m");
+    if (gaps.level_ground && !route.landing_elevation_m) needs.push("ground_elevation_m");
+    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs, lacks: lackOf(gaps, original) };
   } catch (error) {
     const named = error instanceof Refusal && error.field === "route" ? [...error.message.matchAll(/set (\w+) \(/g)] : [];
     if (named.length === 0 && !(needs.length > 0 && error instanceof Refusal && error.message.includes("set above"))) throw error;
     needs.unshift(...named.map(([, name = ""]) => name));
+    if (needs.includes("climb_m_s") && !("descent_m_s" in route)) needs.splice(needs.indexOf("climb_m_s") + 1, 0, "descent_m_s");
   }
   throw new Needs(needs);
 }
 
-function movedPlan({ flight, shown }: Original, priority: number): Plan {
+function movedPlan(original: Original, priority: number): Plan {
+  const { flight, shown } = original;
   const [delayMs, raiseM] = [1000 * numberIn("delay"), numberIn("raise")];
   // An unmoved time keeps its text, which may be finer than a millisecond.
   const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
   const departMs = startOf(flight.volumes) + delayMs;
-  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks: raiseM === 0 ? undefined : "no climb or descent for its new height" };
+  const lacks = raiseM === 0 ? lackOf(endsOf(shown), original) : "no climb or descent for its new height";
+  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks };
 }
 
 const isOutOfRange = ({ validity }: HTMLInputElement) => validity.rangeOverflow || validity.rangeUnderflow;

@@ -4,7 +4,7 @@ import { call, callForText, flightPath, isRefused, messageOf, readFlight, type R
 import { withMember } from "./details";
 import { leavesDrone, type Original, type Plan } from "./draft";
 import { type Flight, sameVolume, type Volume } from "./types";
-import { type Judged, judge, warningsOf } from "./verdict";
+import { judge, warningsOf } from "./verdict";
 import { inPageWords } from "./wording";
 
 export interface Filing {
@@ -37,13 +37,21 @@ function notFiled(refusal: Refusal): string {
   return `Not filed: ${why ?? inPageWords(messageOf(refusal))}.`;
 }
 
-/** Says why a request that has not taken effect must not be sent now. Every such try asks this, with no wait before it is sent. */
-export function objectionTo(sent: Filing, judged: Judged | undefined, original: Original | undefined): string | undefined {
+/**
+ * Says why a request that has not taken effect must not be sent now. A rival may have filed since the verdict that its
+ * sender read, and a priority would displace that flight unasked. So every try checks afresh, with no wait before it is sent.
+ */
+async function objectionTo(sent: Filing, original: Original | undefined): Promise<string | undefined> {
+  const judged = await judge({ request: sent.request, shown: [], departMs: sent.departMs }, original).catch((error) => void refusalIn(error));
   if (leavesDrone(sent.startMs, original)) return "this flight is now under way";
-  return judged && warningsOf(judged, original).some((warning) => !sent.warnings.includes(warning)) ? "there is a new warning" : undefined;
+  if (!judged) return "its last check was refused";
+  return warningsOf(judged, original).some((warning) => !sent.warnings.includes(warning)) ? "there is a new warning" : undefined;
 }
 
-export const sendFirst = (sent: Filing): Promise<Outcome> => put(sent).catch((error) => notFiled(refusalIn(error)));
+export async function sendFirst(sent: Filing, original: Original | undefined): Promise<Outcome> {
+  const objection = await objectionTo(sent, original).catch(() => "its last check had no answer");
+  return objection ? `It was not sent, since ${objection}.` : put(sent).catch((error) => notFiled(refusalIn(error)));
+}
 
 /** The flight, unless it is as it was before the request, or there is none. */
 async function readIfTouched({ id, token }: Filing): Promise<Flight | undefined> {
@@ -66,8 +74,7 @@ async function isInForce({ request, detailsText }: Filing, flight: Flight): Prom
 /** A refusal of a later try says nothing of the first, so the flight itself is read. */
 export async function sendAgain(sent: Filing, original: Original | undefined): Promise<Outcome> {
   if (!(await readIfTouched(sent))) {
-    const judged = await judge({ request: sent.request, shown: [], departMs: sent.departMs }, original).catch((error) => void refusalIn(error));
-    const objection = objectionTo(sent, judged, original);
+    const objection = await objectionTo(sent, original);
     if (objection) return `It was not sent again, since ${objection}. The first try has not taken effect. If it still does, that will show in your flights.`;
   }
   try {

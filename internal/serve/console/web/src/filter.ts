@@ -16,6 +16,27 @@ function numberOr(name: string, otherwise: number): number {
   return Number.isNaN(value) ? otherwise : value;
 }
 
+/** The providers whose reservations the legend has hidden. */
+export const hiddenProviders = new Set<string>();
+
+let onChange: (byUser: boolean) => void = () => {};
+
+export function toggleProvider(id: string): void {
+  if (!hiddenProviders.delete(id)) hiddenProviders.add(id);
+  onChange(true);
+}
+
+const heightsCross = () => numberOr("floor", lowestM) >= numberOr("ceiling", highestM);
+
+const halfTypedTexts = { from: "“Start from” needs a whole date and time", floor: "“Above” must be a number", ceiling: "“Below” must be a number" };
+
+/** The boxes that hold something which the map cannot follow, each with the reason. */
+function faults(): Map<string, string> {
+  const found = new Map(Object.entries(halfTypedTexts).filter(([name]) => field(form, name).validity.badInput));
+  if (heightsCross()) for (const name of ["floor", "ceiling"]) found.set(name, "“Above” must be less than “Below”");
+  return found;
+}
+
 export function filter(): Filter {
   const from_ms = Math.min(Math.max(numberOr("from", now()), 0), latestMs) + 1000 * numberOr("ahead", 0);
   const past = from_ms < now() - pastMs;
@@ -23,8 +44,8 @@ export function filter(): Filter {
     past,
     from_ms,
     until_ms: from_ms + (past ? 1 : 1000 * Number(field(form, "span").value)),
-    floor_m: numberOr("floor", lowestM),
-    ceiling_m: numberOr("ceiling", highestM),
+    floor_m: heightsCross() ? lowestM : numberOr("floor", lowestM),
+    ceiling_m: heightsCross() ? highestM : numberOr("ceiling", highestM),
   };
 }
 
@@ -32,12 +53,13 @@ export const live = () => numberOr("ahead", 0) === 0 && field(form, "from").valu
 
 export const someHeightsOnly = () => filter().floor_m !== lowestM || filter().ceiling_m !== highestM;
 
-/** Says so if the map leaves out some of what is in the air now. */
+/** Says so if the map leaves out some of what is in the air now, or does not follow a box. */
 export function filterWarning(): string | undefined {
   const { from_ms } = filter();
   const limits = [
     !live() && `Not live: ${clock(from_ms)} UTC`,
     someHeightsOnly() && "Some heights only",
+    ...[...new Set(faults().values())].map((why) => `Ignored: ${why}`),
   ];
   return limits.filter(Boolean).join(" · ") || undefined;
 }
@@ -45,6 +67,7 @@ export function filterWarning(): string | undefined {
 export function showFilter(): void {
   const ahead = numberOr("ahead", 0);
   field(form, "span").closest("label")!.hidden = filter().past;
+  for (const name of Object.keys(halfTypedTexts)) field(form, name).ariaInvalid = faults().has(name) ? "true" : null;
   byId("live").ariaPressed = String(live());
   update("shown-time", `${clock(filter().from_ms)} UTC`, ahead > 0 && `, ${duration(ahead)} on`);
 }
@@ -52,10 +75,11 @@ export function showFilter(): void {
 /** The time on show is one that the page moved to, and not one that the user set. */
 let led = false;
 
-function jump(fromMs: number): void {
+function jump(fromMs: number, byUser = false): void {
   field(form, "from").valueAsNumber = fromMs;
   field(form, "ahead").value = "0";
-  form.dispatchEvent(new Event("input"));
+  showFilter();
+  onChange(byUser);
 }
 
 /** Moves the map's time to a span, unless it is within it already. */
@@ -69,12 +93,14 @@ export function showTimeOf(spans: Pick<Volume, "start" | "end">[]): void {
 /** Undoes showTimeOf. */
 export const resumeLive = () => led && jump(NaN);
 
-export function startFilter(onChange: () => void): void {
+/** Calls listener at each change, and says whether the user made it or the page did. */
+export function startFilter(listener: typeof onChange): void {
+  onChange = listener;
   form.onsubmit = (event) => event.preventDefault();
   form.oninput = ({ target }) => {
     if (target === field(form, "from") || target === field(form, "ahead")) led = false;
     showFilter();
-    onChange();
+    onChange(true);
   };
-  byId("live").onclick = () => jump(NaN);
+  byId("live").onclick = () => jump(NaN, true);
 }

@@ -1,13 +1,13 @@
 // The Flights tab's lists: what needs attention, and the operator's own flights.
 
-import { bySeaLevel, call, flightPath, messageOf, poll, readFlight } from "./api";
+import { bySeaLevel, call, messageOf, poll, readFlight } from "./api";
 import { loadSelected, select, showFlight } from "./card";
 import { button, byId, field, make, update } from "./dom";
 import { plural, startOf } from "./format";
 import { nameOf, pool, providerLabel } from "./pool";
-import { follow } from "./positions";
+import { droneOf, follow } from "./positions";
 import { learnNotes, listRow, noteLine, summary, warnings } from "./rows";
-import type { Custody, Flight, News, Troubles } from "./types";
+import type { Custody, Flight, Troubles } from "./types";
 
 const pageSize = 200;
 
@@ -16,8 +16,6 @@ const finder = byId<HTMLFormElement>("flight-finder");
 const pages: string[] = [];
 let refresh = () => {};
 let troubles: Troubles = { count: 0, first: [], current: true };
-
-const droneOf = ({ id, state }: News) => ({ path: flightPath(id), label: id, state });
 
 /**
  * Lists the flights that need attention, whichever page they are on. Only a node that is current, and

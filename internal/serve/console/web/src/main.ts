@@ -1,16 +1,16 @@
 // Starts the page. The pool's health needs no credential; everything else waits for one.
 
 import { call, maxCredentialLength, poll, Refusal, signedIn, signIn, signOut, takeLinkCredential } from "./api";
-import { selectAt } from "./card";
+import { followFilter, selectAt } from "./card";
 import { byId, currentTab, field, showTab, update } from "./dom";
 import { showFilter, startFilter } from "./filter";
 import { showTroubles, startFlights } from "./flights";
 import { clock } from "./format";
 import { loadHealth } from "./health";
 import { map, refreshSky, showLegend, startMap } from "./map";
-import { dropOthersDraft, startPlan, suggestDeparture } from "./plan";
+import { dropOthersDraft, hasDraft, startPlan, suggestDeparture } from "./plan";
 import { now, pool, providerLabel } from "./pool";
-import { startPositions } from "./positions";
+import { showDrones, startPositions } from "./positions";
 import { loadRates, noteChanges } from "./rates";
 import { addWaypoint } from "./route";
 import type { Session } from "./types";
@@ -20,13 +20,15 @@ let refreshPlan = () => {};
 
 function askForCredential(problem = ""): void {
   const form = byId<HTMLFormElement>("sign-in");
+  if (!form.hidden) return; // A refused credential is tried at each poll, and its error must not replace a later one.
   update("sign-in-problem", problem);
-  if (!form.hidden) return;
   form.hidden = false;
+  byId("sign-out").hidden = true;
   form.onsubmit = (event) => {
     event.preventDefault();
     const token = field(form, "token").value.trim();
     if (token.length > maxCredentialLength) update("sign-in-problem", "That is too long to be a credential. Paste the credential alone.");
+    else if (token === "") update("sign-in-problem", "That is only spaces. Paste a credential.");
     else signIn(token);
   };
   showTab("pool");
@@ -41,9 +43,14 @@ function startAfresh(): void {
 
 function startWork(): void {
   byId("sign-in").hidden = true;
+  byId("sign-out").hidden = false;
   dropOthersDraft();
   startMap();
-  startFilter(() => refreshSky());
+  startFilter((byUser) => {
+    refreshSky();
+    showDrones();
+    if (byUser && followFilter()) refreshFlights();
+  });
   showTab("flights");
   if (pool.session?.read_only) byId("tab-plan").hidden = true;
   else refreshPlan = startPlan();
@@ -81,7 +88,7 @@ takeLinkCredential();
 window.onhashchange = () => takeLinkCredential() && location.reload();
 window.onpageshow = ({ persisted }) => persisted && startAfresh(); // Back can bring a page whose user has signed out since.
 byId("sign-out").hidden = !signedIn();
-byId("sign-out").onclick = signOut;
+byId("sign-out").onclick = () => (!hasDraft() || confirm("Sign out, and drop the flight that you were planning?")) && signOut();
 byId("pool-summary").onclick = () => showTab("pool");
 for (const tab of ["flights", "plan", "pool"] as const) {
   byId(`tab-${tab}`).onclick = () => {

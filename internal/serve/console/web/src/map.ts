@@ -3,7 +3,7 @@
 
 import { call, messageOf, poll } from "./api";
 import { button, byId, currentTab, make, update } from "./dom";
-import { filter, filterWarning } from "./filter";
+import { filter, filterWarning, hiddenProviders, toggleProvider } from "./filter";
 import { count, listed, plural } from "./format";
 import { cellImage, type Mark, paintCells, paintGrid, paintMark, paintPicture, paintRegionNames, paintRegions } from "./paint";
 import { Pen } from "./pen";
@@ -25,7 +25,6 @@ const canvas = make("canvas", "");
 const overlay = L.svgOverlay(canvas as unknown as SVGElement, map.getBounds()).addTo(map);
 
 const marks = new Map<string, Mark[]>();
-const hidden = new Set<string>();
 let latest: { view: View; picture: Picture; cells?: HTMLCanvasElement } | undefined;
 let zooming = false;
 let frame = 0;
@@ -65,7 +64,7 @@ export function fitPoints(points: LngLat[], padding = map.getSize().divideBy(7))
   if (points.length > 0) map.fitBounds(L.latLngBounds(points.map(([lng, lat]) => [lat, lng])), { padding, maxZoom: 15 });
 }
 
-export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : [])));
+export const fitVolumes = (volumes: Volume[], also: LngLat[] = []) => fitPoints([...also, ...volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : []))]);
 
 const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
   signed: ["good", "From history, signed by a majority of providers."],
@@ -105,7 +104,7 @@ async function fetchPicture(): Promise<void> {
     north: bounds.getNorth(),
     columns: Math.ceil(size.x / cell),
     rows: Math.ceil(size.y / cell),
-    hidden: [...hidden],
+    hidden: [...hiddenProviders],
   };
   try {
     const picture = await call<Picture>("POST", "/console/sky", view);
@@ -123,13 +122,12 @@ export function showLegend(): void {
   const inView = latest?.picture;
   const rows = (pool.session?.providers ?? []).map(({ id }) => {
     const toggle = () => {
-      if (!hidden.delete(id)) hidden.add(id);
+      toggleProvider(id);
       showLegend();
-      refreshSky();
     };
     const trouble = troubleOf(id);
-    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? (inView && !hidden.has(id) && count(inView.reservations_by[inView.providers.indexOf(id)] ?? 0))));
-    row.ariaPressed = String(!hidden.has(id));
+    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? (inView && !hiddenProviders.has(id) && count(inView.reservations_by[inView.providers.indexOf(id)] ?? 0))));
+    row.ariaPressed = String(!hiddenProviders.has(id));
     row.dataset.key = id;
     row.title = "Its reservations in and near the view. Click to show or hide them";
     return row;

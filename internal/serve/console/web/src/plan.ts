@@ -1,20 +1,20 @@
 // The tab in which a flight is filed or changed. The plan is checked as it is edited, and again every
 // few seconds. What is filed is exactly what was checked, and nothing can be edited until it has a verdict.
 
-import { messageOf, poll, readFlight } from "./api";
+import { isRefused, messageOf, poll, readFlight, Refusal } from "./api";
 import { showFlight } from "./card";
 import { withMember } from "./details";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, margins, numberIn, type Original, readPlan } from "./draft";
-import { type Filing, objectionTo, type Outcome, sendAgain, sendFirst } from "./filing";
+import { arrange, boxes, forget, form, margins, numberIn, type Original, type Plan, readPlan } from "./draft";
+import { type Filing, type Outcome, sendAgain, sendFirst } from "./filing";
 import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
-import { setMarks } from "./map";
+import { fitPoints, fitVolumes, setMarks } from "./map";
 import { pool } from "./pool";
 import { hasRoute, type Path, path, setPath, startRoute } from "./route";
 import { mayBeCut } from "./timeline";
 import { type Flight, isClosed } from "./types";
-import { type Judged, judge, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
+import { type Judged, judge, showChecking, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
 
 const settleMs = 250;
 /** How long a check may take before the last one's verdict is no longer vouched for. */
@@ -27,8 +27,8 @@ interface Saved { operator?: string; values: [string, string][]; path?: Path; or
 let original: Original | undefined;
 /** A request that was sent and has had no verdict. */
 let filing: Filing | undefined;
-/** The verdict on show, and what it warned of. */
-let shown: { judged: Judged; warnings: string[] } | undefined;
+/** The last verdict on the form as it stands, and what its button does. */
+let shown: { judged: Judged; press: () => void } | undefined;
 let notice: string | undefined;
 /** Counts edits, so that the answer to an older plan is dropped. */
 let edition = 0;
@@ -63,16 +63,29 @@ async function requireUnchanged({ flight: opened }: Original): Promise<void> {
   opened.flags = flight.flags;
 }
 
+async function requireFreeId(): Promise<void> {
+  const id = field(form, "flight").value.trim();
+  if (!/^[\w.~-]+$/.test(id) || /^\.\.?$/.test(id)) throw new Refusal(400, "must be made of letters, digits and - . _ ~", "flight");
+  const other = await readFlight(id).catch((error) => {
+    if (!isRefused(error)) throw error;
+  });
+  if (other) throw new Refusal(400, "is taken: you have another flight with this id", "flight");
+}
+
 async function check(): Promise<void> {
   if (filing || currentTab() !== "plan" || !(hasRoute() || original)) return;
   const mine = edition;
-  const overdue = setTimeout(() => mine === edition && shown && showJudged(shown.judged, original, file, notice, true), overdueMs);
+  const overdue = setTimeout(() => mine === edition && shown && showJudged(shown.judged, original, shown.press, notice, true), overdueMs);
   try {
     if (original) await requireUnchanged(original);
-    const judged = await judge(await readPlan(original), original);
+    const plan = await readPlan(original);
+    if (!original) await requireFreeId();
+    const judged = await judge(plan, original);
     if (mine !== edition) return;
-    shown = { judged, warnings: warningsOf(judged, original) };
-    showJudged(judged, original, file, notice);
+    // A button that is held down outlasts its verdict, so it consents only to the warnings that stood beside it.
+    const warnings = warningsOf(judged, original);
+    shown = { judged, press: () => mine === edition && file(plan, warnings) };
+    showJudged(judged, original, shown.press, notice);
   } catch (error) {
     if (mine !== edition) return;
     shown = undefined;
@@ -92,7 +105,7 @@ function edited(why?: string): void {
     original && hasRoute() && make("p", "quiet", `Its plan holds ${times(original.shown)} UTC. A route's plan opens a time margin before its departure, which is not stored.`));
   setMarks("plan");
   save();
-  if (hasRoute() || original) verdict("quiet", "Checking…");
+  if (hasRoute() || original) showChecking();
   else update("verdict");
   clearTimeout(settling);
   settling = setTimeout(checkNow, settleMs);
@@ -101,15 +114,11 @@ function edited(why?: string): void {
 /** A flight's note as its box holds it, with one kind of line break. */
 const noteOf = (flight?: Flight) => (typeof flight?.details?.note === "string" ? flight.details.note.replace(/\r\n?/g, "\n") : "");
 
-function file(): void {
-  if (!shown || filing) return;
-  const { judged, judged: { plan }, warnings } = shown;
+function file(plan: Plan, warnings: string[]): void {
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
-  if (!/^[\w.~-]+$/.test(id)) return edited("A flight's id is made of letters, digits and - . _ ~");
   const flight = original?.flight;
   const detailsText = note === noteOf(flight) ? flight?.detailsText : withMember(flight?.detailsText, "note", note ? JSON.stringify(note) : undefined);
   const sent = { id, request: plan.request, detailsText, departMs: plan.departMs, startMs: startOf(plan.shown), token: flight?.token, warnings };
-  if (objectionTo(sent, judged, original)) return edited();
   void send(sent, sendFirst);
 }
 
@@ -165,15 +174,17 @@ function reset(): void {
 
 /** Whether the form holds anything that its user would have to draw or type again. */
 function hasWork(): boolean {
-  const { file, waypoints } = path();
   const flight = original?.flight;
   return [
-    file !== undefined || waypoints.length > 0,
+    hasRoute(),
     numberIn("delay") !== 0 || numberIn("raise") !== 0,
     numberIn("priority") !== (flight?.priority ?? 0),
     field(form, "note").value !== noteOf(flight),
   ].includes(true);
 }
+
+/** Until the node has answered, a draft from before a reload is in storage alone. */
+export const hasDraft = () => (pool.session ? hasWork() : sessionStorage.getItem(storageKey) !== null);
 
 /** Opens a flight to be delayed, moved up or down, or given a new route. */
 export async function changeFlight(id: string): Promise<void> {
@@ -204,6 +215,8 @@ function restore(text: string): void {
   departureChosen = true;
   for (const input of boxes()) input.value = new Map(saved.values).get(input.name) ?? "";
   setPath(saved.path);
+  if (hasRoute()) fitPoints(path().waypoints); // A file's route is fitted once it is drawn.
+  else fitVolumes(original?.shown ?? []);
   showTab("plan");
   if (!saved.filing) return;
   setFiling(saved.filing);
@@ -218,9 +231,7 @@ export function startPlan(): () => void {
     const input = target as HTMLInputElement;
     departureChosen ||= input.name === "depart";
     if (!original && isMargin(input.name)) sessionStorage.setItem(habitKey(input.name), input.value);
-    // A restriction may admit a flight by its id, and a notice may be about the id.
-    const idCounts = notice !== undefined || shown?.judged.found.reservation !== undefined;
-    if (input.name === "note" || (input.name === "flight" && !idCounts)) save();
+    if (input.name === "note") save();
     else if (input.name) edited();
   };
   startRoute((afresh) => {

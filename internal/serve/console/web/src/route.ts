@@ -28,14 +28,15 @@ export function path(): Path {
   return { file, waypoints: markers.map((marker) => marker.getLatLng().wrap()).map(({ lng, lat }) => [lng, lat]) };
 }
 
-export const hasRoute = () => file !== undefined || markers.length > 1;
+export const hasRoute = () => file !== undefined || markers.length > 0;
 
 function changed(afresh = false): void {
   line.setLatLngs(markers.map((marker) => marker.getLatLng()));
   const drawn = `${plural(markers.length, "waypoint")}. Click to add one, or drag one to move it.`;
   update("plan-source", file?.name ?? (markers.length > 0 ? drawn : "Click the map to draw a route, or open or drop a mission, KML, GPX or GeoJSON file."));
   byId<HTMLButtonElement>("plan-undo").disabled = markers.length === 0;
-  byId<HTMLButtonElement>("plan-clear").disabled = markers.length === 0 && !file;
+  byId<HTMLButtonElement>("plan-clear").disabled = !hasRoute();
+  for (const id of ["plan-lat", "plan-lng", "plan-add"]) byId<HTMLInputElement>(id).disabled = file !== undefined; // A file takes no more waypoints.
   onChange(afresh);
 }
 

@@ -147,6 +147,16 @@ export interface Sketch {
   is_line: boolean;
 }
 
+export interface Gaps {
+  starts_aloft: boolean;
+  ends_aloft: boolean;
+  level_ground: boolean;
+  too_low: boolean;
+}
+
+/** Where a drone in the air is, as to a new route for it. */
+export type Whereabouts = "inside" | "outside" | "unseen";
+
 export interface Filter {
   from_ms: number;
   until_ms: number;

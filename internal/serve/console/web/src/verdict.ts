@@ -1,7 +1,7 @@
 // What the pool says of a plan, and the ways round whatever blocks it.
 
 import { bySeaLevel, call, messageOf, readReservation, Refusal } from "./api";
-import { button, type Child, field, make, update } from "./dom";
+import { button, byId, type Child, field, make, update } from "./dom";
 import { askFor, form, margins, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
 import { showTimeOf } from "./filter";
 import { altitudes, clock, duration, plural, startOf, times } from "./format";
@@ -9,7 +9,7 @@ import { fitVolumes, setMarks } from "./map";
 import { markOf, red } from "./paint";
 import { nameOf, now } from "./pool";
 import { learnOwnIds, reservationRow } from "./rows";
-import type { Obstacles } from "./types";
+import type { Obstacles, Whereabouts } from "./types";
 import { inPageWords } from "./wording";
 
 const maxListed = 50;
@@ -19,9 +19,27 @@ export interface Judged {
   found: Obstacles;
   /** The flights that the plan outranks and meets. Only a plan that is clear has this. */
   displaced?: Obstacles;
+  /** Why a new route for a flight that is under way may not hold its drone. */
+  astray?: string;
 }
 
-export const verdict = (tone: string, title: string, ...body: Child[]) => update("verdict", make("div", "card", make("h3", tone, title), ...body));
+const astrayTexts: Record<Whereabouts, string | undefined> = {
+  inside: undefined,
+  outside: "The place and height from which the drone last reported are outside what this route holds now.",
+  unseen: "This node has had no report from the drone, so it cannot tell whether this route holds it.",
+};
+
+export function verdict(tone: string, title: string, ...body: Child[]): void {
+  byId("verdict").style.height = "";
+  update("verdict", make("div", "card", make("h3", tone, title), ...body));
+}
+
+/** This keeps the last verdict's height, or a form that is scrolled to its end would jump at each key. */
+export function showChecking(): void {
+  const { height } = byId("verdict").getBoundingClientRect();
+  verdict("quiet", "Checking…");
+  if (height > 0) byId("verdict").style.height = `${height}px`;
+}
 
 export const soon = () => Math.ceil(now() / 60_000 + 4) * 60_000;
 
@@ -31,8 +49,9 @@ const isRestricted = (found: Obstacles) => found.conflicts.some((r) => r.authori
 
 export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now() && !(original && underWay(original));
 
-/** Names what a user is warned of before filing: a departure that has passed, and each flight that would be displaced. */
-export const warningsOf = ({ plan, displaced }: Judged, original?: Original) => [...(hasLeft(plan, original) ? ["late"] : []), ...(displaced?.conflicts ?? []).map((r) => r.id)];
+/** Names what a user is warned of before filing: a departure that has passed, a drone that may be outside, and each flight that would be displaced. */
+export const warningsOf = ({ plan, displaced, astray }: Judged, original?: Original) =>
+  [...(hasLeft(plan, original) ? ["late"] : []), ...(astray ? [astray] : []), ...(displaced?.conflicts ?? []).map((r) => r.id)];
 
 const noneIf = (status: number) => (error: unknown): never[] => {
   if (error instanceof Refusal && error.status === status) return [];
@@ -54,19 +73,24 @@ async function findDisplaced(priority: number, check: (priority: number) => Prom
   return { conflicts: [...flights.values()], meetings: runs.flatMap((run) => run.meetings ?? []).filter((m) => flights.has(m.reservation)), next: runs.find((run) => run.next)?.next };
 }
 
+async function findAstray({ request: { route } }: Plan, original?: Original): Promise<string | undefined> {
+  if (!route || !original || !underWay(original)) return undefined;
+  return astrayTexts[await call<Whereabouts>("POST", `/console/drone/${encodeURIComponent(original.flight.id)}`, { route })];
+}
+
 export async function judge(plan: Plan, original?: Original): Promise<Judged> {
   let flight = original?.flight.id;
   const check = (priority: number) =>
     call<Obstacles>("POST", `/v1/check?${bySeaLevel}${flight ? `&flight=${encodeURIComponent(flight)}` : ""}`, { ...plan.request, priority });
   let found = await check(plan.request.priority);
-  // A restriction may admit the flight by its id. One that is not a valid id is reported when the flight is filed.
+  // A restriction may admit the flight by its id.
   if (!original && isRestricted(found)) {
     flight = field(form, "flight").value.trim();
-    found = await check(plan.request.priority).catch(() => found);
+    found = await check(plan.request.priority);
   }
   const displaced = isClear(found) && plan.request.priority > 0 ? await findDisplaced(plan.request.priority, check, original) : undefined;
   await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
-  return { plan, found, displaced };
+  return { plan, found, displaced, astray: await findAstray(plan, original) };
 }
 
 /** Marks the boxes that a refusal names, and words it with their labels. */
@@ -78,7 +102,7 @@ export function showProblem(error: unknown, notice?: string): void {
   }
   const named = error instanceof Refusal ? error.field : "";
   const name = named.replace("route.", "").replace(/^(takes_off|lands)$/, "ends");
-  const why = inPageWords(messageOf(error).replace(`${named}: `, ""));
+  const why = inPageWords(named ? messageOf(error).replace(`${named}: `, "") : messageOf(error));
   askFor(name);
   const subject = { file: "The file", waypoints: "The route" }[name] ?? titleOf(name);
   verdict("bad", "This cannot be checked", notice !== undefined && make("p", "warn", notice), make("p", "", subject !== undefined && make("b", "", `${subject} `), why));
@@ -134,7 +158,7 @@ function meetingList(plan: Plan, { conflicts, meetings = [] }: Obstacles): Child
 }
 
 /** A verdict that is overdue, since its next check is slow to come, no longer says that the plan is clear. */
-export function showJudged({ plan, found, displaced }: Judged, original: Original | undefined, file: () => void, notice?: string, overdue = false): void {
+export function showJudged({ plan, found, displaced, astray }: Judged, original: Original | undefined, file: () => void, notice?: string, overdue = false): void {
   const howMany = (o: Obstacles, noun: string) => `${o.next ? "over " : ""}${plural(o.conflicts.length, noun)}`;
   const flying = original !== undefined && underWay(original);
   // Once a plan is under way, what was cut off is in the past, unless the plan was put off.
@@ -144,6 +168,7 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
     notice !== undefined && make("p", "warn", notice),
     short && make("p", "warn", "This plan may have been granted with its first part cut off, as one is whose departure has passed. A delay does not bring that part back, so the take-off point may not be held. Draw or open the route again to hold all of it."),
     isClear(found) && plan.lacks !== undefined && make("p", "warn", `This plan holds ${plan.lacks}. A drone that leaves it to take off or land is off its plan, and may meet another.`),
+    astray !== undefined && make("p", "warn", astray),
     mayOverlap && make("p", "warn", "An activated flight may keep an overlap that it has, so its flags may stay."),
   );
   const rest = [make("p", "quiet", `${times(plan.shown)} UTC · ${altitudes(plan.shown)}`), marginsOf(plan), ...meetingList(plan, displaced ?? found)];
@@ -163,12 +188,14 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
     const effect = make("p", "", "They will be flagged, and cannot take off until they are moved.");
     return verdict("warn", `Displaces ${displaces}`, said, button("primary danger", file, `${verb} at priority ${plan.request.priority}, and displace them`), effect, ...rest);
   }
+  if (isClear(found) && astray) return verdict("warn", "Its drone may be outside this route", said, button("other", file, "Change it all the same"), ...rest);
   if (isClear(found) && short) {
     const action = plan.departMs === startOf(original.flight.volumes) ? "Change" : "Delay";
     return verdict("warn", "Its start may be gone", said, button("other", file, `${action} only what the map shows`), ...rest);
   }
   if (isClear(found)) {
-    const title = overdue ? "Checking again…" : mayOverlap ? "Allowed" : plan.lacks ? "Clear aloft only" : "Clear";
+    const doubts = [overdue && "Checking again…", notice && "Look again", mayOverlap && "Allowed", plan.lacks && "Clear aloft only"];
+    const title = doubts.find(Boolean) || "Clear";
     return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), ...rest);
   }
   const delay = flying ? undefined : found.earliest_delay_s;

@@ -14,6 +14,7 @@ export function inPageWords(message: string): string {
     .replace("must be [lowest, highest]", "must be the lowest ground and then the highest, each on the Earth")
     .replace("must be [longitude, latitude]", "must be a latitude within ±90, and then a longitude within ±180")
     .replace(/, or give \w+_m above the WGS84 ellipsoid/g, "")
+    .replace(/; draw the route as a line.*/, ". Open a file that has the route as a line, or press “Clear” and draw it on the map")
     .replace(/\bleave it out\b/g, "empty it")
     .replace(/\b(?:route\.)?([a-z]+(?:_[a-z]+)+)\b/g, (word, name) => `“${titleOf(name) ?? word}”`);
 }

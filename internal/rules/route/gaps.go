@@ -1,0 +1,36 @@
+// This file notes where a plan may fall short of the flight that its operator has in mind.
+
+package route
+
+import (
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+// Gaps are what a valid route leaves out, or takes for granted. They change no volume.
+type Gaps struct {
+	// StartsAloft says that the plan holds no climb from the ground, and EndsAloft that some way of finishing holds no descent.
+	StartsAloft bool `json:"starts_aloft"`
+	EndsAloft   bool `json:"ends_aloft"`
+	// LevelGround says that the aircraft comes down away from home, where the ground is taken to be level with home.
+	LevelGround bool `json:"level_ground"`
+	// TooLow says that the height for waypoints with none of their own puts some on the ground, or beneath it.
+	TooLow bool `json:"too_low"`
+}
+
+// isTooLow reports whether a waypoint that was given a cruising height is surely not above the ground.
+func (f *flight) isTooLow(p place, heightM float64) bool {
+	fromThePad := f.request.Above == client.AboveTakeoff && f.request.TakesOff
+	if heightM <= 0 && (fromThePad || p.follows == mission.Ground) {
+		return true
+	}
+	ground, lacking := f.site.Level(client.AboveGround, &geo.Volume{Center: p.at})
+	return lacking == "" && p.altitude.high <= ground.LowM
+}
+
+// isHome reports whether a place is the very one from which the aircraft took off.
+func (f *flight) isHome(p place) bool {
+	home := f.homePosition()
+	return home != nil && f.homes == nil && geo.DistanceM(*home, p.at)+p.radiusM < 1
+}

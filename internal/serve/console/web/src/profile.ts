@@ -1,0 +1,30 @@
+// What a flight's volumes show of its way up and down. A flight stores no route, so its shape is all there is to go by.
+
+import { type Gaps, sameOutline, type Volume } from "./types";
+
+/** Sea level differs by less than this along a level plan. */
+const levelM = 3;
+
+export type Ends = Pick<Gaps, "starts_aloft" | "ends_aloft">;
+
+const spread = (heights: number[]) => Math.max(...heights) - Math.min(...heights);
+
+export const isLevel = (volumes: Volume[]) => spread(volumes.map((v) => v.floor_m)) < levelM && spread(volumes.map((v) => v.ceiling_m)) < levelM;
+
+/** A climb is a column of circles that rises from the first volume. A hover is made of circles too, but is no taller than level flight. */
+function startsWithClimb(volumes: Volume[]): boolean {
+  const foot = volumes[0];
+  if (!foot?.circle) return false;
+  let topM = foot.ceiling_m;
+  for (const v of volumes) {
+    if (String(v.circle?.center) !== String(foot.circle.center)) break;
+    if (v.floor_m <= topM) topM = Math.max(topM, v.ceiling_m);
+  }
+  return topM - foot.floor_m > Math.min(...volumes.map((v) => v.ceiling_m - v.floor_m)) + levelM;
+}
+
+/** A plan with one outline is an area and no route, and its heights are its operator's own. */
+export function endsOf(volumes: Volume[]): Ends {
+  const isRoute = volumes.some((v) => !sameOutline(v, volumes[0]!));
+  return { starts_aloft: isRoute && !startsWithClimb(volumes), ends_aloft: isRoute && !startsWithClimb([...volumes].reverse()) };
+}

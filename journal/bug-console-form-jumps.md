@@ -1,0 +1,13 @@
+# The console: a form that jumps
+
+Found by independent testing of 89deb96 in a browser.
+
+**How it showed.** With a mission open, the form moved at each key, so values went into the wrong box.
+
+**Cause.** Each edit showed three boxes that the file's sketch then hid again. The verdict also shrank to one line, which moved a form that was scrolled to its end.
+
+**Fix.** Only the sketch shows or hides those boxes for a file, and “Checking…” keeps the last verdict's height.
+
+**Cost.** None.
+
+**Test.** `TestConsoleCallsNoLessThanAFlightClear/theFormStaysStill`, also in Firefox.
