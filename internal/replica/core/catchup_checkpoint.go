@@ -214,6 +214,21 @@ func (cu *catchUp) compare(cert *wire.Certificate) (match, conflict bool) {
 	return false, false
 }
 
+// recentSigners lists the parties that signed either of the two newest statements that this node matches.
+// The last to arrive need not be those: a seat that replays its log after an outage signs checkpoints that
+// are long forgotten here, and a signature can come before its entry does.
+func (cu *catchUp) recentSigners() (parties []string) {
+	matched := slices.DeleteFunc(slices.Clone(cu.checkpoint.tallies), func(t *tally) bool {
+		match, _ := cu.compare(t.cert)
+		return !match
+	})
+	slices.SortFunc(matched, func(a, b *tally) int { return cmp.Compare(b.cert.Point.Index, a.cert.Point.Index) })
+	for _, t := range matched[:min(2, len(matched))] {
+		parties = append(parties, t.parties...)
+	}
+	return parties
+}
+
 // judge compares a statement that peers have signed with this node's own. If they differ, the
 // signers are at fault, unless they are a majority: then this node is.
 func (cu *catchUp) judge(t *tally) {

@@ -52,7 +52,10 @@ func (c *Core) Status() Status {
 }
 
 func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
-	k := c.catchUp.checkpoint
+	if len(seats) == 0 {
+		return nil
+	}
+	k, signers := c.catchUp.checkpoint, c.catchUp.recentSigners()
 	for _, seat := range seats {
 		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Votes: c.counts(), Commit: c.commit}
 		if seat.Node != c.Notary.Node {
@@ -63,10 +66,7 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 			}
 			row.Votes = row.Heard && c.voter(seat) != nil
 		}
-		row.Agrees = slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
-			match, _ := c.catchUp.compare(t.cert)
-			return match && slices.Contains(t.parties, seat.Party)
-		})
+		row.Agrees = slices.Contains(signers, seat.Party)
 		if c.Notary.Trusted || c.now-k.cosignedAt > uncosignedFor { // there is no recent checkpoint to judge by
 			row.Agrees = row.Votes
 		}

@@ -117,3 +117,26 @@ func TestAReplayedCertificateFromBeforeAVoidHaltsNobody(t *testing.T) {
 		})
 	}
 }
+
+// A seat that replays its log after an outage signs checkpoints that the others have long forgotten.
+func TestOldCheckpointsHideNobodysAgreement(t *testing.T) {
+	p := newPlot(t, 1, false)
+	var old []*wire.Certificate
+	p.liar.applies = func(o *ledger.Outcome) {
+		if o.Checkpoint != nil && len(old) < 2 {
+			cert := &wire.Certificate{Point: o.Checkpoint.Point, LedgerHash: o.Checkpoint.LedgerHash, MachineHash: o.Checkpoint.MachineHash}
+			cert.Signatures = []*wire.Signature{p.liar.notary().Cosign(cert, false)}
+			old = append(old, cert)
+		}
+	}
+	p.run(70 * time.Second) // A node keeps 64 tallies.
+	require.Len(t, old, 2)
+	watcher := p.honest[0]
+	p.tell(watcher, &wire.Envelope{Certificates: old})
+	for range 100 {
+		p.run(10 * time.Millisecond)
+		for _, seat := range watcher.status().Peers {
+			require.True(t, seat.Agrees, seat.Node)
+		}
+	}
+}
