@@ -121,9 +121,9 @@ func theFormStaysStill(d *desk) {
 		d.run(`const box = $("[name=%s]"); box.scrollIntoView({block: "center"}); box.focus(); box.select();
 			const top = () => Math.round(box.getBoundingClientRect().top);
 			window.tops = new Set([top()]); document.oninput = () => tops.add(top())`, name)
-		d.keys("11")
+		d.keys("44")
 		d.sees("#verdict", "File this flight")
-		require.Equal(d.t, "11", d.valueOf(name))
+		require.Equal(d.t, "44", d.valueOf(name))
 		require.Len(d.t, d.run("document.oninput(); return [...tops]"), 1, name)
 	}
 }
