@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestConsoleCallsNoLessThanAFlightClear(t *testing.T) {
-	atDesks(t, aMissionThatEndsAloft, aNewRouteAwayFromItsDrone, aDelayAddsNoClimb, aPressDisplacesOnlyWhomItNamed, nothingIsGuessed,
-		theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
+	atDesks(t, aMissionThatEndsAloft, aNewRouteAwayFromItsDrone, aDelayAddsNoClimb, aDelayAddsNoClimbToARaisedArea, aPressDisplacesOnlyWhomItNamed,
+		nothingIsGuessed, theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
 }
 
 func (d *desk) fill(values map[string]string) {
@@ -82,6 +83,33 @@ func aDelayAddsNoClimb(d *desk) {
 	d.change("aloft")
 	d.set("delay", "60")
 	require.Contains(d.t, d.sees("#verdict", "holds no climb or descent"), "Clear aloft only")
+}
+
+func aDelayAddsNoClimbToARaisedArea(d *desk) {
+	d.file(d.own, "raised", over(38.66, departure))
+	d.change("raised")
+	d.set("raise", "25")
+	d.press("Change this flight")
+	d.sees("#selected .timeline", "Given a new plan")
+	d.change("raised")
+	d.set("delay", "60")
+	d.sees("#verdict", "Clear aloft only")
+}
+
+func TestKnownIssueAFilingDisplacesAFlightThatCameAfterItsLastCheck(t *testing.T) {
+	atDesks(t, aRivalFilesAfterTheLastCheck)
+}
+
+func aRivalFilesAfterTheLastCheck(d *desk) {
+	d.plan("urgent", "38.74", 900)
+	d.set("priority", "1")
+	d.hold(`method === "PUT"`)
+	d.press("File this flight")
+	d.until("held.length > 0")
+	d.file(d.rival, "meanwhile", over(38.74, departure))
+	d.release()
+	d.until(`!document.body.classList.contains("filing")`)
+	known.Issue(d.t, len(mustRead(d.t, d.rival, "meanwhile").Flags) == 0, "a flight that the page had not named was displaced")
 }
 
 func aPressDisplacesOnlyWhomItNamed(d *desk) {

@@ -16,6 +16,8 @@ export interface Original {
   flight: Flight;
   shown: Volume[];
   cut: Cut;
+  /** It has been moved up or down whole before. */
+  raised: boolean;
 }
 
 /** Whether the first part of a plan may have been cut off, and if the plan has been put off since. */
@@ -182,7 +184,7 @@ function movedPlan(original: Original, priority: number): Plan {
   const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
   const departMs = startOf(flight.volumes) + delayMs;
-  const lacks = raiseM === 0 ? lackOf(endsOf(shown), original) : "no climb or descent for its new height";
+  const lacks = raiseM === 0 && !original.raised ? lackOf(endsOf(shown), original) : "no climb or descent for its new height";
   return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks };
 }
 

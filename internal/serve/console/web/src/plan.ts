@@ -11,8 +11,9 @@ import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
 import { fitPoints, fitVolumes, setMarks } from "./map";
 import { pool } from "./pool";
+import { isLevel } from "./profile";
 import { hasRoute, type Path, path, setPath, startRoute } from "./route";
-import { mayBeCut } from "./timeline";
+import { mayBeCut, wasRaised } from "./timeline";
 import { type Flight, isClosed } from "./types";
 import { type Judged, judge, showChecking, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
 
@@ -192,11 +193,12 @@ export async function changeFlight(id: string): Promise<void> {
   const mine = ++openings;
   const [flight, bySea] = await Promise.all([readFlight(id, ""), readFlight(id)]);
   const cut = await mayBeCut(flight).catch(() => true);
+  const raised = isLevel(bySea.volumes) && (await wasRaised(flight).catch(() => true));
   if (mine !== openings || filing) return;
   if (flight.token !== bySea.token) throw new Error(`${id} has just been changed. Look at it again.`);
   if (hasWork() && !confirm(original ? `Drop your changes to ${original.flight.id}?` : "Drop the flight that you were planning?")) return;
   reset();
-  original = { flight, shown: bySea.volumes, cut };
+  original = { flight, shown: bySea.volumes, cut, raised };
   field(form, "flight").value = id;
   field(form, "priority").value = String(flight.priority);
   field(form, "note").value = noteOf(flight);

@@ -6,7 +6,7 @@ import type { Cut } from "./draft";
 import { clock, startOf } from "./format";
 import { nameOf } from "./pool";
 import { flagText } from "./rows";
-import { type Flight, sameOutline, type Step } from "./types";
+import { type Flight, sameOutline, type Step, type Volume } from "./types";
 
 /** A plan that is cut starts at the pool's time, and its step is dated within this of that. */
 const cutWithinMs = 5000;
@@ -26,6 +26,8 @@ function factOf({ at, event, custodian = "", flag }: Step): Fact {
 
 const readSteps = (id: string) => call<{ steps: Step[]; next?: string }>("GET", `${flightPath(id)}/timeline`);
 
+const sameOutlines = (a: Volume[], b: Volume[]) => a.length === b.length && a.every((v, i) => sameOutline(v, b[i]!));
+
 /**
  * A plan that conflicts only in the past is granted with that part cut off, and nothing marks it but that it
  * starts as it was granted. It is still short once it has been moved, and where steps are unknown it may be.
@@ -34,12 +36,18 @@ export async function mayBeCut({ id, volumes }: Flight): Promise<Cut> {
   const { steps, next } = await readSteps(id);
   const cut = steps.filter(({ at, at_latest = at, volumes: granted }) => {
     if (!at || !at_latest) return true;
-    if (granted?.length !== volumes.length || !granted.every((v, i) => sameOutline(v, volumes[i]!))) return false;
+    if (!granted || !sameOutlines(granted, volumes)) return false;
     return Date.parse(at) - cutWithinMs < startOf(granted) && startOf(granted) < Date.parse(at_latest) + cutWithinMs;
   });
   const starts = cut.flatMap((step) => (step.volumes ? [startOf(step.volumes)] : []));
   if (starts.length > 0 && Math.max(...starts) < startOf(volumes)) return "delayed";
   return next !== undefined || cut.length > 0;
+}
+
+/** Whether a flight's plan is an earlier one that was moved up or down whole, which adds no climb. */
+export async function wasRaised({ id, volumes }: Flight): Promise<boolean> {
+  const { steps } = await readSteps(id);
+  return steps.some(({ volumes: granted = [] }) => sameOutlines(granted, volumes) && granted.every((v, i) => v.floor_m !== volumes[i]!.floor_m));
 }
 
 export async function timelineOf(id: string): Promise<HTMLElement> {
