@@ -10,8 +10,9 @@ import (
 
 const (
 	// Picked ports lie below those that systems give to outgoing connections,
-	// which could take a port while its node is down.
-	lowestPicked, highestPicked = 10000, 32767
+	// which could take a port while its node is down. They lie above 10080,
+	// from which browsers refuse to load the console.
+	lowestPicked, highestPicked = 10096, 32767
 	// blockPorts is how many ports one claim covers.
 	blockPorts = 16
 )

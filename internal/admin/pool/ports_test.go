@@ -40,3 +40,7 @@ func TestAPortIsFreeAfterItsCheckThoughChildrenAreStarting(t *testing.T) {
 		require.NoError(t, checkRange(first, 1))
 	}
 }
+
+func TestNoPickedPortIsOneThatBrowsersRefuse(t *testing.T) {
+	require.Greater(t, lowestPicked, 10080)
+}
