@@ -19,6 +19,6 @@ Only what the request itself says can date it, so each thing that a plain one ma
 
 A refusal with a challenge, such as 425, would be exact, but a program that follows the standard does not answer it. `TestAPlainClientMayMeanWhatLooksLate` sends the same requests and demands that they land, so no rule can pass both tests.
 
-Why credentials and settings do not demand a basis is in [a later page](standard-field.md#http).
+Why credentials and settings do not demand a basis is in [a later page](standard-field.md#http). It was weighed again, for imports too, and not built: 68 of the independent testers' programs send one of those as a plain request, as the manual allows, and would stop. The late copy of a call whose retry succeeded is now stopped by [any `Idempotency-Key`](bug-ordinary-key-is-ignored.md).
 
 **Test.** `api.TestKnownIssueALatePlainWriteLandsIfItsConnectionStaysOpen` is expected to fail.

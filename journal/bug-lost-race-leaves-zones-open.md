@@ -19,4 +19,4 @@
 
 **Test.** `restrictions.TestAnImportThatLosesARaceStillClosesItsSky` and the two after it. `TestAnOlderImportUndoesNoLaterChange` still demands every zone of the later change exactly, and at version 5 now also the loser's. Fault runs demand the same through `check.JudgeEditions`, and now repeat imports whose answers were lost.
 
-Two fault runs then reported an import that got 200, and its repeat 412. The Go client asks a node for signs of life during a slow import, and the rig had taken that 200 for the import's lost answer. It now loses only the answer to a try with a basis.
+Two fault runs then reported an import that got 200, and its repeat 412. The Go client asks a node for signs of life during a slow import, and the rig had taken that 200 for the import's lost answer. The kept history of one run showed that the import had indeed lost its race. Against a stalled stand-in the rig misread 26 of 100 answers. It misreads none now that it loses only the answer to a try with a basis.

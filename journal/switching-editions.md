@@ -66,7 +66,7 @@ The profile is flat: the table, the heap of expiries, the shapes and the spatial
 
 So a country's first import now pauses the pool once, for a few tenths of a second. If that matters, the next step is to put staged zones in the spatial index ahead, unseen, and let a switch flip one number that every search reads.
 
-A stream still gets one event for each zone. The first order was the file's, and then the lifts, so a zone could move before a new one took its place. New zones now come first. No order helps two zones that swap places: a reader that draws after every event shows one place open for a moment, which the stand-ins used to prevent. Nobody can be cleared there, and it is a known issue.
+A stream still gets one event for each zone. The first order was the file's, and then the lifts, so a zone could move before a new one took its place. New zones now come first. No order helps two zones that swap places: a reader that draws after every event shows one place open for a moment, which the stand-ins used to prevent. That was [fixed later](bug-stream-gap-between-zones.md).
 
 ## Wrong guesses
 

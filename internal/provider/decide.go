@@ -70,7 +70,7 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	if _, activates := command.(*index.Activate); activates {
 		call, repeats := attempts.CallOf(ctx)
 		return orEarlierActivation(v, repeats, func() (*index.Verdict, bool) {
-			return p.index.Recall(index.FilingsOf(p.id), p.changeName(call), repeats)
+			return p.index.RecallActivation(p.id, p.changeName(call), repeats)
 		})
 	}
 	return p.orEarlierChange(ctx, command, v)

@@ -26,6 +26,8 @@ type difference struct {
 	from             index.SetEdition
 	stages           []*index.Stage
 	lifts, strangers []index.ID
+	// replaced are those of the stages that change a zone's plan, in their order.
+	replaced []replacement
 	// changes are what the switch is expected to report.
 	changes []index.ZoneChange
 	// clash refuses the file, if a restriction outside the set has the id of one of its zones.
@@ -82,6 +84,9 @@ func (m *Import) compare(file *geozone.File) *difference {
 		case old == nil, !isZone(old, zone.Plan, notice), stranger && len(old.Notice.Admits) > 0:
 			diff.stages = append(diff.stages, m.staged(id, zone.Plan, notice))
 			diff.changes = append(diff.changes, index.ZoneChange{ID: id, Zone: name, Was: old != nil, Is: true})
+			if old != nil && !closes(old, zone.Plan, notice.Schedule) {
+				diff.replaced = append(diff.replaced, replacement{id, old.Plan, zone.Plan})
+			}
 			if stranger {
 				diff.strangers = append(diff.strangers, id)
 			}

@@ -212,7 +212,10 @@ func (m *Import) answerSwitched(diff *difference, v *index.Verdict) (*client.Imp
 func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference) (v *index.Verdict, err error) {
 	command := &index.Switch{
 		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
-		Lifts: diff.lifts, Strangers: diff.strangers, Follows: diff.from.Until, Sender: m.sender, Label: diff.label,
+		Lifts: diff.lifts, Strangers: diff.strangers, Follows: diff.from.Until, Sender: m.sender, Label: diff.label, Covered: needingCovers(diff.replaced),
+	}
+	for _, zone := range diff.stages {
+		command.Parts += index.ExtraParts(zone.Plan)
 	}
 	defer func() {
 		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.

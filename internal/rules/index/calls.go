@@ -113,6 +113,9 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	if c, closes := command.(*Close); closes && c.Secret != (Secret{}) && v.Outcome == Done {
 		x.noteEnd(v)
 	}
+	if _, activates := command.(*Activate); activates && x.PoolVersion() < 5 {
+		x.unnamedActivation.Store(v.Seq)
+	}
 	if call == 0 {
 		return
 	}
@@ -185,6 +188,7 @@ func (s *state) mayPassForSuccess(command Command, v *Verdict) bool {
 // forgetCalls is for a state that did not come of the commands that this node has applied.
 func (x *Index) forgetCalls(through uint64) {
 	x.callsSince.Store(through)
+	x.unnamedActivation.Store(0)
 	x.calls.values.Clear()
 }
 
@@ -206,4 +210,14 @@ func (x *Index) Recall(party string, call, since uint64) (earlier *Verdict, sure
 		}
 	}
 	return &past.verdict, true
+}
+
+// RecallActivation is Recall for a call that activates one of party's flights. Version 4 named no activation,
+// so past the gate this is not sure of a call that may have been one of those.
+func (x *Index) RecallActivation(party string, call, since uint64) (earlier *Verdict, sure bool) {
+	earlier, sure = x.Recall(FilingsOf(party), call, since)
+	if earlier == nil && x.PoolVersion() >= 5 && since < x.unnamedActivation.Load() {
+		return nil, false
+	}
+	return earlier, sure
 }

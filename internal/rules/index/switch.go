@@ -10,6 +10,8 @@ package index
 import (
 	"slices"
 	"time"
+
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	switchZoneWork = 10_000
 	// A Switch of over fewZones is large. After one, its provider rests for restTimes as long as that work before the next.
 	fewZones, restTimes = 200, 20
+	// partsPerZone is how many more parts of zones take about as long to write as one zone.
+	partsPerZone = 12
 )
 
 // Switch makes an authority's set hold a sheaf's zones, and lifts others. It does all of that or none.
@@ -31,6 +35,10 @@ type Switch struct {
 	// Zones is how many of the sheaf's it takes. One that replaces a restriction keeps its admissions, unless it is in Strangers.
 	Zones            int
 	Lifts, Strangers []ID
+	// Covered are changed zones whose sky may pass to a later one of the sheaf: see covers.go.
+	Covered []ID
+	// Parts is at least the sum of the zones' ExtraParts. Version 4 has neither this nor Covered.
+	Parts uint32
 	// Follows names the SetEdition that the file was compared with. If the set has another, the verdict is Behind.
 	Follows uint64
 	// Sender is an id that stands for the set and the operator. The command is Superseded by a verdict on Sender
@@ -79,6 +87,8 @@ func (c *Switch) fields(k *codec) {
 	if k.gated >= 5 {
 		k.array(c.Label.File[:])
 		k.flag(&c.Label.Lost)
+		list(k, &c.Covered, MaxSheafZones, func(id *ID) { k.array(id[:]) })
+		number(k, &c.Parts)
 	}
 }
 
@@ -111,7 +121,20 @@ func (c *Switch) prepare(_ *state, party string) step {
 	}
 }
 
-func (c *Switch) size() int64 { return int64(c.Zones + len(c.Lifts)) }
+// size is the command's work, in zones. A cover is written twice.
+func (c *Switch) size() int64 {
+	return int64(c.Zones+len(c.Lifts)+2*len(c.Covered)) + int64(c.Parts/partsPerZone)
+}
+
+// ExtraParts counts a zone's stacks after the first. A switch's time grows with those, and not with vertices or daily times.
+func ExtraParts(zone *geo.Plan) (parts uint32) {
+	for i := 1; i < zone.Len(); i++ {
+		if zone.Leads(i) {
+			parts++
+		}
+	}
+	return parts
+}
 
 // pay charges for the command's work, or refuses a large one whose provider has yet to rest.
 func (c *Switch) pay(s *state, a *account) *Verdict {
@@ -178,7 +201,11 @@ type zonePut struct {
 
 // plan works out every write, or gives the verdict that refuses them all. It changes nothing.
 func (e *edit) plan(sheaf []*Entry) *Verdict {
+	var parts uint32
 	for _, zone := range sheaf {
+		if parts += ExtraParts(zone.Plan); parts > e.Parts && e.s.version() >= 5 {
+			return because(Behind, "the sheaf has more parts than were paid for: compare the file again")
+		}
 		if zone.Authority != e.Authority || zone.Set() != e.Set {
 			return because(Invalid, "the sheaf has a zone of another set")
 		}
@@ -261,9 +288,13 @@ func (e *edit) apply() *Verdict {
 		v.Switched = append(v.Switched, ZoneChange{named.ID, named.Notice.zone(), was != nil, is != nil})
 		s.fence.pass(scoped(e.account.id, named.ID), s.seq, s.seq, s.runTime()) // A late try about the zone must not land now.
 	}
+	covers := e.putCovers()
 	for _, put := range slices.Concat(e.adds, e.replacements) {
 		s.write(put.old, put.next, newShape(put.next.Plan))
 		note(put.old.entry, put.next, put.next)
+	}
+	for _, id := range covers {
+		s.close(s.row(id), Cancelled)
 	}
 	for _, r := range e.lifts {
 		s.close(r, Cancelled)

@@ -23,6 +23,7 @@ func (p pool) staging(plans ...*geo.Plan) *Switch {
 	}
 	for n, plan := range plans {
 		p.must(Done, "a", &Stage{Sheaf: c.Sheaf, Number: n, Authority: "fire", ID: zoneIDOf(n), Notice: &Notice{Zone: fmt.Sprint("land/", n)}, Plan: plan})
+		c.Parts += ExtraParts(plan)
 		if n%100 == 99 {
 			p.run(second)
 		}
@@ -189,4 +190,22 @@ func BenchmarkSwitch(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnEditionOfFewZonesWithManyPartsEarnsARest(t *testing.T) {
+	var intricate []*geo.Plan
+	for row := range 20 {
+		var parts []geo.Volume
+		for column := range 200 {
+			parts = append(parts, rectangle(50*float64(column), 100*float64(row), 20, 20, 0, hour))
+		}
+		intricate = append(intricate, plan(parts...))
+	}
+	p := newPool(t)
+	understated := p.staging(intricate...)
+	understated.Parts = 0
+	p.must(Behind, "a", understated)
+	require.Zero(t, p.Cursor())
+	p.must(Done, "a", p.staging(intricate...))
+	require.Positive(t, p.RestBefore("a", &Switch{Zones: fewZones + 1}))
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -122,9 +123,26 @@ func TestNoEventOpensSkyThatANewZoneTakesOrALiftedZoneGives(t *testing.T) {
 	require.Len(t, blinksBetween(t, zonesOver(0, 1), zonesOver(-1, 0)), 1, "a zone leaves its place for a lifted one's")
 }
 
-func TestKnownIssueAStreamShowsAGapAsSkyPassesBetweenTwoChangedZones(t *testing.T) {
-	blinked := blinksBetween(t, zonesOver(0, 1), zonesOver(1, 0))
-	known.Issue(t, len(blinked) == 0, "between two events, no zone covered %v", blinked)
+func TestNoEventOpensSkyThatPassesBetweenChangedZones(t *testing.T) {
+	require.Empty(t, blinksBetween(t, zonesOver(0, 1), zonesOver(1, 0)), "two zones swap places")
+	require.Empty(t, blinksBetween(t, zonesOver(0, 1, 2), zonesOver(1, 2, 0), zonesOver(0, 1, 2)), "three go round, and back")
+	require.Empty(t, blinksBetween(t, zonesOver(0, 1), zonesOver(2, 0, 1)), "each takes the place of the one before")
+}
+
+func TestOnlySkyThatPassesToAnotherZoneIsCoveredAndOnlyPastTheGate(t *testing.T) {
+	for version, swapEvents := range map[versions.Pool]uint64{4: 2, 5: 4} {
+		n := serve(t, providertest.New(t, atVersion(version)), "alpha-1")
+		eventsOf := func(pads ...int) uint64 {
+			before := n.Index.Cursor()
+			done, err := n.owner.ImportGeozones(t.Context(), "land", zonesOver(pads...), n.inForce())
+			require.NoError(t, err)
+			require.Len(t, done.Zones, len(pads))
+			require.EqualValues(t, len(pads), n.Index.Usage("alpha").Entries)
+			require.NoError(t, n.Index.Verify())
+			return n.Index.Cursor() - before
+		}
+		require.Equal(t, []uint64{2, 2, swapEvents}, []uint64{eventsOf(0, 1), eventsOf(2, 3), eventsOf(3, 2)})
+	}
 }
 
 func TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap(t *testing.T) {

@@ -1,0 +1,28 @@
+# A large edition of geozones stalls rivals (partly open)
+
+**Found by.** Independent testing of 89deb96.
+
+**How it showed.** An edition renamed 50,000 zones, and a rival's clearance waited 2 s. So did one beside 150 zones of 15,000 vertices, which earned no rest.
+
+**Cause.** A switch writes every zone in one ordered step. Its profile is flat: the table, the shapes, the expiries and allocation each take a tenth or so. Three switches of 150 zones each, in one process on a busy machine:
+
+| Each zone | The switch | Until the spatial index has settled |
+|---|---|---|
+| A circle | 2 to 4 ms | 2 to 4 ms |
+| 15,000 vertices | 1 to 6 ms | 26 to 27 ms |
+| 2,000 parts | 79 to 113 ms | 225 to 266 ms |
+
+So vertices do not slow a switch, and the second stall was not its switch. Staging those zones took 1 to 2 s in all, in commands that pay their own toll. Parts do slow it.
+
+**Fix.** From pool version 5 a switch states its zones' parts, the index checks that, and twelve count as one zone toward the rest.
+
+**An attempt that was dropped.** We switched in steps of 2,000 changes, with new zones first and lifts last. One run each, on five providers, at a load of about 100 on 32 cores:
+
+| | A rival's slowest clearance before the import | During it |
+|---|---|---|
+| One switch | 0.06 s | 2.58 s |
+| In steps | 0.52 s | 0.64 s |
+
+But an import is then no longer all or nothing. With the steps made small enough for the tests, `TestAnImportThatMeetsAQuotaChangesNothingAndLeavesNoSheaf` and `TestTheRepeatOfAnImportGetsItsFirstAnswer` failed. That trades a wait for wrong answers. What is left to try is to write staged zones into the table unseen, and let the switch flip one number that every read heeds.
+
+**Test.** `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.
