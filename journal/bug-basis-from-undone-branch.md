@@ -14,6 +14,6 @@
 | The chain that cursors carry | It covers changes only, and the later verdict may be a refusal |
 | **More digits in the same number** | Chosen. It still rises, and stays below 2^53 for three years at the peak |
 
-**What is left.** One basis in 65,536 from a lost branch matches by chance. A command that was already proposed on the losing side was [fixed later](bug-command-from-losing-side.md).
+**What is left.** One basis in 65,536 from a lost branch matches by chance. A node now keeps the hashes of the branch that it has left, in up to 1 MiB, and vouches for no position at which the two look alike (`TestACountAtWhichAnUndoneBranchLookedAlikeHasNoBranch`). One that never followed that branch, or has restarted, cannot. Closing that needs more bits, in a second header that every client sends back, which was not built. A command that was already proposed on the losing side was [fixed later](bug-command-from-losing-side.md).
 
 **Tests.** `TestABasisFromAnUndoneBranchIsRefusedOnceTheLogHasReachedIt`, `TestABasisThatTheLogHasNotReachedIsRefused`, `TestNodesAgreeOnACountsBranchAndOtherLogsDoNot`, `TestAClientTakesALowerBasisOnceItsOwnIsOld`.

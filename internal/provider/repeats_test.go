@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -80,5 +82,24 @@ func TestAnEndBySecretCanBeRepeatedAtARival(t *testing.T) {
 		require.NoError(w, err)
 		require.Equal(w, first, again)
 		w.fails(403, errorOf(b.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, strings.Repeat("1", len(f.EndSecret)))))
+	})
+}
+
+func TestAnActivationFromBeforeTheGateIsNotCalledRefusedAfterIt(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
+		n := w.Node("alpha-1")
+		token := w.file(n, operator, "f", w.request(0.01)).Entry.Token.String()
+		activate := func(repeats uint64) (*provider.Flight, error) {
+			origin := attempts.Origin{Basis: n.Index.Seq(), Stated: true, Call: "take off", Repeats: repeats}
+			return n.Activate(attempts.WithOrigin(w.Context(), origin), operator, "f", token)
+		}
+		basis := n.Index.Seq()
+		f, err := activate(0)
+		require.NoError(w, err)
+		w.file(n, operator, "f", replacing(f, w.request(0.02)))
+		w.amend(func(c *charter.Charter) { c.SetInForce(5) })
+		w.wait(time.Second)
+		w.fails(http.StatusGatewayTimeout, errorOf(activate(basis)))
+		w.fails(http.StatusPreconditionFailed, errorOf(activate(n.Index.Seq())))
 	})
 }

@@ -17,9 +17,15 @@ type Counter interface{ Seq() uint64 }
 // keptBranches is how many entries are remembered at least: over ten seconds of the fastest log.
 const keptBranches = 1 << 15
 
+// ShownBranchBits is how many of a hash's lowest bits are handed out with a count.
+const ShownBranchBits = 16
+
 type branches struct {
 	mu     sync.RWMutex
 	recent []branch // by first
+	// replaced is recent as it was before the machine's state was last replaced, at the count replacedAt.
+	replaced   []branch
+	replacedAt uint64
 }
 
 // branch is an entry: the count that its first command gets, and part of its chain hash.
@@ -43,21 +49,37 @@ func (r *Replica) noteBranch(e *ledger.Entry) {
 }
 
 // forget comes before the machine's state is replaced.
-func (b *branches) forget() {
+func (b *branches) forget(machine any) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if counter, counts := machine.(Counter); counts && len(b.recent) > 0 {
+		b.replaced, b.replacedAt = b.recent, counter.Seq()
+	}
 	b.recent = nil
 }
 
 // Branch returns a hash of the log up to the entry in which a Counter reached a count that the caller has seen. Nodes
 // agree on it exactly if they agree on that log. It is not known for an old count, or one from before the last snapshot that was loaded.
-func (r *Replica) Branch(seq uint64) (hash uint64, known bool) {
-	b := &r.branches
+func (r *Replica) Branch(seq uint64) (hash uint64, known bool) { return r.branches.at(seq) }
+
+func (b *branches) at(seq uint64) (hash uint64, known bool) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	after := sort.Search(len(b.recent), func(i int) bool { return b.recent[i].first > seq })
+	hash, known = chainAt(b.recent, seq)
+	if seq > b.replacedAt {
+		return hash, known
+	}
+	// A branch that was undone may show the same bits at this count by chance. Neither is then vouched for.
+	if lost, had := chainAt(b.replaced, seq); had && lost != hash && (lost^hash)%(1<<ShownBranchBits) == 0 {
+		return 0, false
+	}
+	return hash, known
+}
+
+func chainAt(entries []branch, seq uint64) (hash uint64, known bool) {
+	after := sort.Search(len(entries), func(i int) bool { return entries[i].first > seq })
 	if after == 0 {
 		return 0, false
 	}
-	return b.recent[after-1].chain, true
+	return entries[after-1].chain, true
 }

@@ -60,7 +60,7 @@ func (u *run) fetch(f core.Fetch) (*ledger.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	u.r.branches.forget()
+	u.r.branches.forget(u.r.cfg.Machine)
 	defer s.Close()
 	return u.host.Install(s, f)
 }

@@ -90,7 +90,7 @@ func (r *Replica) hostConfig() host.Config {
 func (r *Replica) open(alarm *Alarm) error {
 	cfg := r.hostConfig()
 	notary, random := cfg.Notary, cfg.Rand
-	r.branches.forget()
+	r.branches.forget(r.cfg.Machine)
 	h, boot, err := host.Open(cfg)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)

@@ -7,6 +7,7 @@ import (
 	"context"
 
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -14,7 +15,7 @@ import (
 // they have heard, so it must be one number that rises. With more bits it would soon pass 2^53, which is all that some can hold.
 type Basis uint64
 
-const branchBits = 16
+const branchBits = replica.ShownBranchBits
 
 // Seq returns the position.
 func (b Basis) Seq() uint64 { return uint64(b >> branchBits) }
