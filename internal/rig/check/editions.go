@@ -37,7 +37,11 @@ func (m *Import) mayHaveLost() bool {
 
 // lostTo reports whether m was refused because winner had replaced the edition that both named.
 func (m *Import) lostTo(winner *Import) bool {
-	return m.Status == http.StatusPreconditionFailed && m.Replaces != "" && m.Replaces == winner.Replaces
+	return m.Status == http.StatusPreconditionFailed && m.isRivalOf(winner)
+}
+
+func (m *Import) isRivalOf(other *Import) bool {
+	return m.Replaces != "" && m.Replaces == other.Replaces
 }
 
 func (m *Import) mayHaveLanded() bool {
@@ -92,7 +96,7 @@ func JudgeEditions(imports []Import, looks []Look) *Violation {
 		}
 	}
 	for _, look := range looks {
-		shown, broken := winnerShown(imports, look.Edition)
+		shown, broken := winnerShown(imports, look)
 		if broken != nil {
 			return broken
 		}
@@ -110,7 +114,9 @@ func JudgeEditions(imports []Import, looks []Look) *Violation {
 }
 
 // winnerShown returns the import whose whole edition a query has shown, alone or with a loser's sky beside it.
-func winnerShown(imports []Import, shown Edition) (*Import, *Violation) {
+func winnerShown(imports []Import, look Look) (*Import, *Violation) {
+	shown := look.Edition
+	imports = slices.DeleteFunc(slices.Clone(imports), func(m Import) bool { return m.Sent.After(look.Done) })
 	for _, m := range imports {
 		if m.mayHaveLanded() && maps.Equal(m.Edition, shown) {
 			return &m, nil
@@ -118,7 +124,7 @@ func winnerShown(imports []Import, shown Edition) (*Import, *Violation) {
 	}
 	for _, m := range imports {
 		lost := func(loser Import) bool {
-			return loser.mayHaveLost() && maps.Equal(m.Edition.beside(loser.Edition), shown)
+			return loser.mayHaveLost() && loser.isRivalOf(&m) && maps.Equal(m.Edition.beside(loser.Edition), shown)
 		}
 		if m.mayHaveLanded() && slices.ContainsFunc(imports, lost) {
 			return &m, nil

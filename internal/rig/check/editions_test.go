@@ -61,6 +61,9 @@ func TestTheLoserOfARaceClosesItsSkyAndOpensNone(t *testing.T) {
 	require.NotNil(t, judge(winner.Edition, 9), "the loser's sky is open")
 	require.NotNil(t, judge(Edition{"a": {1}, "b": {2}, "c": {4}}, 9), "its version of a zone is open")
 	require.NotNil(t, judge(Edition{"a": {3}, "b": {2}, "c": {4}}, 9), "it has moved the winner's zone")
-	loser.Unheard = 200
+	require.NotNil(t, judge(both, 0), "the loser had not been sent")
+	loser.Replaces = "8"
+	require.NotNil(t, judge(both, 9), "the two did not race")
+	loser.Replaces, loser.Unheard = "7", 200
 	require.NotNil(t, judge(both, 9), "a repeat has had another verdict")
 }
