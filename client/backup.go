@@ -69,7 +69,7 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader, keyProof string)
 			return nil, err
 		}
 	}
-	if err := send(io.NopCloser(backup)); err != nil && StatusOf(err) == 0 && !neverSent(err) {
+	if err := send(io.NopCloser(backup)); err != nil && mayHaveLanded(StatusOf(err), err) {
 		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	} else if err != nil {
 		return nil, err

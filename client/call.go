@@ -13,7 +13,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -130,7 +132,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		at.Begin(now)
 		status, err = try(at)
 		at.End()
-		unknown := status >= http.StatusInternalServerError && (status != http.StatusServiceUnavailable || fromProxy(err)) || status == 0 && !neverSent(err)
+		unknown := mayHaveLanded(status, err)
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{
 				Number: number, Node: at.url, Method: request.Method, Path: request.Path,
@@ -178,10 +180,32 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 			pause = min(2*pause, longestPause)
 		}
 	}
-	if unanswered {
+	if unanswered && !request.onlyReads() {
 		err = &unsettled{fmt.Errorf("%w: %w", ErrOutcomeUnknown, err), request.tries}
 	}
 	return err
+}
+
+// mayHaveLanded is whether a node may have acted on an attempt without saying so.
+func mayHaveLanded(status int, err error) bool {
+	switch status {
+	case 0:
+		return !neverSent(err)
+	case http.StatusServiceUnavailable:
+		return fromProxy(err)
+	}
+	return status >= http.StatusInternalServerError
+}
+
+// onlyReads is whether a call changes nothing, whatever becomes of it.
+func (r *Request) onlyReads() bool {
+	path, query, _ := strings.Cut(r.Path, "?")
+	switch path {
+	case "/v1/query", "/v1/check", "/v1/route", "/v1/history":
+		return true
+	}
+	parameters, _ := url.ParseQuery(query) // A node refuses what cannot be parsed.
+	return r.Method == http.MethodGet || parameters.Has("page")
 }
 
 // isVerdict is whether an answer also settles earlier attempts. One that turns a request away at the door does not.

@@ -13,7 +13,7 @@ from unittest import mock
 import httpx
 from test_client import simulate
 
-from airpact import AsyncClient, OutcomeUnknown, Unreachable
+from airpact import AsyncClient, OutcomeUnknown, Refused, Unreachable
 from airpact._nodes import now
 from airpact.types import Flight, Report
 
@@ -64,6 +64,20 @@ class Outcomes(unittest.TestCase):
             simulate(call(1001))
         with self.assertRaises(Unreachable):
             simulate(call(1))
+
+    def test_a_refusal_is_raised_although_a_later_page_fails(self) -> None:
+        def answer(request: httpx.Request) -> httpx.Response:
+            if "page" in request.url.params:
+                raise httpx.ReadError("")
+            problem = {"code": "conflict", "message": "no"}
+            return httpx.Response(409, json={"error": problem, "conflicts": [], "missed": [], "next": "2"})
+
+        async def call() -> None:
+            await client(answer).request("PUT", "/v1/flights/f")
+
+        with self.assertRaises(Refused) as raised:
+            simulate(call())
+        self.assertEqual(raised.exception.obstacles.next, "2")
 
     def test_a_call_that_waited_its_turn_has_time_for_other_nodes(self) -> None:
         async def answer(request: httpx.Request) -> httpx.Response:

@@ -182,7 +182,8 @@ export class Client {
     try {
       return JSON.parse((await this.#caller.send(call)).text) as T;
     } catch (error) {
-      if (error instanceof Refused) await this.#addLaterPages(call, error.obstacles);
+      // If a later page fails the verdict stands, and `next` shows that its lists are not whole.
+      if (error instanceof Refused) await this.#addLaterPages(call, error.obstacles).catch(() => undefined);
       throw error;
     }
   }

@@ -1,7 +1,7 @@
 // What the scenarios on a real pool cannot show: how long things take, on simulated time, and bad arguments.
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
-import { Client, OutcomeUnknown, Unreachable } from "airpact";
+import { Client, OutcomeUnknown, Refused, Unreachable } from "airpact";
 
 mock.timers.enable({ apis: ["setTimeout", "Date"] });
 performance.now = () => Date.now();
@@ -213,4 +213,14 @@ await test("an import that is cut late is repeated", async () => {
     return ok();
   };
   assert.ok((await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50)) >= 40_000);
+});
+
+await test("a refusal is thrown although a later page fails", async () => {
+  const first = { error: { code: "conflict", message: "no" }, conflicts: [], missed: [], next: "2" };
+  const send: typeof fetch = (url) => {
+    if (new URL(url as string).searchParams.has("page")) throw new TypeError("fetch failed");
+    return Promise.resolve(new Response(JSON.stringify(first), { status: 409 }));
+  };
+  const call = new Client(threeNodes, "t", { fetch: send }).request("PUT", "/v1/flights/f");
+  await assert.rejects(simulate(call, 50), (error) => error instanceof Refused && error.obstacles.next === "2");
 });

@@ -249,7 +249,8 @@ class AsyncClient:
         try:
             answer, _ = await self._caller.send(call)
         except Refused as refusal:
-            await self._add_later_pages(call, refusal.obstacles)
+            with suppress(AirpactError):  # The verdict stands, and `next` shows that its lists are not whole.
+                await self._add_later_pages(call, refusal.obstacles)
             raise
         return answer.json()
 

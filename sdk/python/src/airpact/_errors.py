@@ -21,7 +21,7 @@ class ApiError(AirpactError):
 
 
 class Refused(ApiError):
-    """A 409. `obstacles` has all that blocks the plan, and a flight's old plan stays in force."""
+    """A 409. `obstacles` has all that blocks the plan, unless it has a `next`. A flight's old plan stays in force."""
 
     def __init__(self, problem: Problem, request_id: str | None, obstacles: Obstacles) -> None:
         super().__init__(409, problem, request_id)
