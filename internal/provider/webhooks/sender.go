@@ -88,11 +88,12 @@ func (s *sender) takeOver(ctx context.Context) (err error) {
 	if s.stored, _, err = s.config.Book.Get(s.hook.progressKey()); len(s.stored) > 0 {
 		err = json.Unmarshal(s.stored, &s.progress)
 	}
-	if err != nil {
+	var spent progress
+	if err := cmp.Or(err, s.config.Logs.ReadJSON(s.hook.spentKey(), &spent)); err != nil {
 		return err
 	}
-	// The time keeps sequences rising if the record is from a backup, or went with an earlier webhook of this name.
-	s.sequence = max(s.progress.Reserved, s.config.Proposer.Time())
+	// The time keeps sequences rising if the records are from a backup.
+	s.sequence = max(s.progress.Reserved, spent.Reserved, s.config.Proposer.Time())
 	return s.save(ctx)
 }
 

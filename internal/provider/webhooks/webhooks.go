@@ -107,6 +107,9 @@ func Stopped(record []byte) ([]byte, error) {
 
 func (h hook) progressKey() string { return progressPrefix + h.Operator + "\x00" + h.ID }
 
+// spentKey holds a progress that stands for all of the operator's deleted webhooks.
+func (h hook) spentKey() string { return hook{Operator: h.Operator}.progressKey() }
+
 // encode is for this package's records and messages, which hold only strings, numbers and valid times.
 func encode(value any) []byte {
 	text, _ := json.Marshal(value)
@@ -171,10 +174,33 @@ func (s *Service) Delete(ctx context.Context, c access.Caller, id string) error 
 		return err
 	}
 	_, err := s.config.Logs.WriteRecord(ctx, Key(c.Operator, id), nil, func(txn *book.Txn, _ bool) error {
-		txn.Deletes = append(txn.Deletes, hook{Operator: c.Operator, ID: id}.progressKey())
-		return nil
+		return s.dropProgress(txn, hook{Operator: c.Operator, ID: id})
 	})
 	return err
+}
+
+// dropProgress adds to a webhook's deletion. Its receiver may be given the same id again after the pool's
+// time has been set back, and would ignore lower sequences. So the operator's highest is kept.
+func (s *Service) dropProgress(txn *book.Txn, h hook) error {
+	txn.Deletes = append(txn.Deletes, h.progressKey())
+	if s.config.Book.PoolVersion() < 5 {
+		return nil
+	}
+	var highest int64
+	for _, key := range []string{h.progressKey(), h.spentKey()} {
+		record, _, err := s.config.Book.Get(key)
+		if err != nil {
+			return fail.Unavailable(fail.TheBook, err)
+		}
+		var p progress
+		_ = json.Unmarshal(record, &p) // A missing record has reserved nothing.
+		highest = max(highest, p.Reserved)
+		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
+	}
+	if highest > 0 {
+		txn.Puts = append(txn.Puts, book.Put{Key: h.spentKey(), Value: encode(progress{Reserved: highest})})
+	}
+	return nil
 }
 
 // List returns the caller's webhooks, in the order of their ids.
