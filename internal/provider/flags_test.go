@@ -1,6 +1,8 @@
 package provider_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -186,4 +189,37 @@ func TestAFlagThatLapsesWithTimeIsNews(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFlagsCountTowardTheSizeOfAPageOfFlights(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		const each = 70
+		details := []byte(`{"note":"` + strings.Repeat("x", records.PageBytes/each-3000) + `"}`) // With no flags, all would fit.
+		a := w.Node("alpha-1")
+		file := func(c provider.Caller, i int, edit func(*geo.Volume)) {
+			v := geo.Volume{Center: geo.LngLat{Lng: inAlpha}, RadiusM: 10, CeilingM: 2 * each, Start: w.start.Add(time.Hour).UnixMicro()}
+			v.End = v.Start + each*time.Second.Microseconds()
+			edit(&v)
+			plan, err := geo.NewPlan([]geo.Volume{v})
+			require.NoError(w, err)
+			w.file(a, c, strconv.Itoa(i), &provider.Request{Plan: plan, Priority: c.MaxPriority, Details: details})
+			w.wait(10 * time.Millisecond)
+		}
+		for i := range each {
+			file(operator, i, func(layer *geo.Volume) { layer.FloorM, layer.CeilingM = float64(2*i), float64(2*i+1) })
+		}
+		for i := range each {
+			file(emergency, i, func(slot *geo.Volume) {
+				slot.Start += int64(i) * time.Second.Microseconds()
+				slot.End = slot.Start + time.Second.Microseconds()
+			})
+		}
+		first, next, err := a.Flights(w.ctx(), operator, provider.Listing{Live: true})
+		require.NoError(w, err)
+		require.Len(w, first[0].Flags, each)
+		require.NotEmpty(w, next)
+		rest, _, err := a.Flights(w.ctx(), operator, provider.Listing{Live: true, Page: next})
+		require.NoError(w, err)
+		require.Equal(w, each, len(first)+len(rest))
+	})
 }

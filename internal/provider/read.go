@@ -176,7 +176,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 		var f *Flight
 		f, err = p.listed(ctx, lineage, c, flight, l.Live)
 		if f != nil {
-			flights, size = append(flights, f), size+len(f.Details)+f.Entry.Plan.SizeBytes()
+			flights, size = append(flights, f), size+f.listedBytes()
 		}
 		return err == nil
 	})
@@ -184,6 +184,12 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 		return nil, "", unavailable(theBook, scanErr)
 	}
 	return flights, next, err
+}
+
+// listedBytes is what a flight counts for in a page. In a swarm, its flags outweigh all else.
+func (f *Flight) listedBytes() int {
+	const flagBytes = 80
+	return len(f.Details) + f.Entry.Plan.SizeBytes() + flagBytes*len(f.Flags)
 }
 
 // listed returns nil for an id whose every plan was refused. An undone flight counts as live while it is news.

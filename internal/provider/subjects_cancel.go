@@ -106,7 +106,7 @@ func (p *Provider) intentsOf(ctx context.Context, lineage Lineage, operator stri
 		if err != nil {
 			return nil, "", err
 		} else if owned != nil {
-			flights, size = append(flights, owned.Flight), size+owned.Entry.Plan.SizeBytes()
+			flights, size = append(flights, owned.Flight), size+owned.listedBytes()
 		}
 	}
 	return flights, "", nil
