@@ -8,4 +8,4 @@
 
 **Fix.** The flight's own provider records the end, and a read skips only a flight that has expired. An end at a rival that nobody reads at home is still not recorded: to undo it only holds more sky.
 
-**Test.** `TestAnUndoneEndBySecretOrGivingBackIsFlagged` and `TestAnEndAtARivalThatWasReadIsFlaggedIfItIsUndone`.
+**Test.** `TestAnUndoneEndBySecretOrGivingBackIsFlagged` and `TestAnEndAtARivalThatWasReadIsFlaggedIfItIsUndone`. `TestKnownIssueAnUndoneEndAtARivalIsNotFlagged` shows what is left.

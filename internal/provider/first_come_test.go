@@ -9,6 +9,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -33,4 +34,26 @@ func TestKnownIssueTheLeadersProviderOvertakesAnEarlierRequest(t *testing.T) {
 		require.NoError(w, <-first)
 	})
 	known.Issue(t, !overtook, "the leader's provider asked second, and got the first slot")
+}
+
+// Whoever orders the log can read a command before it has a place, and hold it up for less than would lose it the lead.
+func TestKnownIssueALeaderReadsARivalsRequestAndTakesItsSkyFirst(t *testing.T) {
+	var granted bool
+	inPool(t, options{}, func(w world) {
+		leader, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		read, answered := make(chan *geo.Plan, 1), make(chan error, 1)
+		rival.IndexLog.Intercept(on(func(c *index.Commit) providertest.Fate {
+			read <- c.Plan
+			return providertest.Hold
+		}))
+		go func() { answered <- errorOf2(rival.File(w.ctx(), operator, "f", w.request(inAlpha))) }()
+		w.file(leader, operator, "taken", &provider.Request{Plan: <-read})
+		rival.IndexLog.Intercept(nil)
+		rival.IndexLog.Release()
+		err := <-answered
+		if granted = err == nil; !granted {
+			w.fails(409, err)
+		}
+	})
+	known.Issue(t, granted, "the leader was granted a plan that it had copied from a rival's request, and the rival was refused")
 }

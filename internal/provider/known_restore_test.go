@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -42,4 +43,22 @@ func TestKnownIssueARestoreGuessesHowAFlightClosed(t *testing.T) {
 		state = w.read(a, "f").Entry.State
 	})
 	known.Issue(t, state == index.Ended, "a flight that flew and ended reads as cancelled")
+}
+
+// An open book that has lost records stands for one that --accept-loss has cut, or that was opened with no backup.
+func TestKnownIssueABookInUseCannotGetLostDetailsFromABackup(t *testing.T) {
+	var mended bool
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		saved := w.backUp(a)
+		w.loseBook(a, "")
+		require.NoError(w, a.Backups.Use(w.ctx()))
+		w.file(a, operator, "since", w.request(inCharlie))
+		if _, err := w.tryRestore(a, saved); err != nil {
+			require.ErrorIs(w, err, backup.ErrInUse)
+		}
+		mended = !w.read(a, "f").DetailsMissing
+	})
+	known.Issue(t, mended, "a flight's details stay lost, although a backup has them")
 }

@@ -287,7 +287,8 @@ func recordedSince(labels []label, period time.Duration) int64 {
 func (h *History) pruneShelf(s *shelf, oldest int64) error {
 	s.listed.Store(nil) // Files that have been removed by hand are noticed here.
 	labels, err := s.list()
-	size := sizeOf(labels)
+	// One large page can overfill the shelf before makeRoom has looked at it. So the newest does not count yet.
+	size := sizeOf(labels[:max(len(labels)-1, 0)])
 	for _, l := range labels {
 		if l.from >= oldest && size <= h.config.MaxBytes {
 			break

@@ -55,3 +55,23 @@ func TestARivalsChurnPushesOutOnlyItsOwnHistory(t *testing.T) {
 		require.LessOrEqual(t, history.Stored(w.keeper("alpha-1").History), w.maxBytes)
 	})
 }
+
+func TestOneLargePagePushesOutOnlyItsProvidersHistory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.withShelfOf(1 << 18)
+		stored := func() int64 { return history.Stored(w.keeper("alpha-1").History) }
+		for stored() < w.maxBytes*5/8 {
+			w.churn(0, 700)
+			w.wait(time.Minute)
+		}
+		w.skip(time.Hour)
+		w.wait(62 * time.Second)
+		require.Empty(w, w.requireShows("alpha-1", s).Dropped)
+		for flight := range 7 { // They take over a third of the shelf.
+			w.churn(1+flight, 1400)
+		}
+		w.wait(3 * time.Minute)
+		require.Equal(w, []string{"bravo"}, w.requireShows("alpha-1", s).Dropped)
+		require.LessOrEqual(w, stored(), w.maxBytes)
+	})
+}

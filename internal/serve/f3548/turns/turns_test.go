@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
@@ -184,4 +185,18 @@ func TestAManagerWithManyWritesHasOneTurnInEachRound(t *testing.T) {
 		require.True(h, l.AwaitTurn(h.Context(), id))
 		require.Equal(h, turn, time.Since(began), "it is next after the second")
 	})
+}
+
+// A node that starts applies the log since its snapshot, and a refusal there does not say how old it is.
+func TestKnownIssueARestartedNodeGivesATurnToAWriterThatHasGone(t *testing.T) {
+	var waited time.Duration
+	atHub(t, func(h *hub) {
+		h.loseTwice("gone", 1, h.pad)
+		time.Sleep(time.Minute)
+		require.Zero(h, h.delayOf(h.pad))
+		h.lines = []*Line{{provider: "0", roundTrip: h.lines[0].roundTrip}}
+		h.loseTwice("gone", 1, h.pad)
+		waited = h.delayOf(h.pad)
+	})
+	known.Issue(t, waited == 0, "a write waited %v for one that was given up a minute before", waited)
 }

@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
+)
+
+// thinLink brings a page of 4 MiB at so many bits a second.
+type thinLink int
+
+func (l thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, send := io.Pipe()
+	context.AfterFunc(r.Context(), func() { send.CloseWithError(r.Context().Err()) })
+	go func() {
+		part := strings.Repeat(" ", 64<<10)
+		var err error
+		for sent := 0; sent < 4<<20 && err == nil; sent += len(part) {
+			time.Sleep(time.Duration(8*len(part)) * time.Second / time.Duration(l))
+			_, err = io.WriteString(send, part)
+		}
+		send.CloseWithError(err)
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestKnownIssueAFullPageNeverArrivesOverAThinLink(t *testing.T) {
+	read := func(link thinLink) (failure error) {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := client.New(client.Config{URLs: []string{"https://far.invalid"}, Transport: link})
+			require.NoError(t, err)
+			failure = c.Do(t.Context(), client.Request{Method: http.MethodGet, Path: "/v1/flights"}, nil)
+			time.Sleep(time.Minute) // The link's goroutines end.
+		})
+		return failure
+	}
+	require.NoError(t, read(8_000_000))
+	known.Issue(t, read(4_000_000) == nil, "every try was given up while its answer was still arriving")
+}

@@ -1,0 +1,125 @@
+package history_test
+
+// These tests show where history's limits on space, and its proofs, fall short. Each has an entry under "Known issues" in the README.
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// churn has bravo file or change a flight far from the others, and returns the size of its plan.
+func (w *world) churn(flight, volumes int) int {
+	far := geo.Volume{Center: geo.LngLat{Lng: 20 + float64(flight)}, RadiusM: 10, CeilingM: 100, Start: w.now(), End: w.now() + (10 * time.Minute).Microseconds()}
+	plan, err := geo.NewPlan(slices.Repeat([]geo.Volume{far}, volumes))
+	require.NoError(w, err)
+	n, ctx, id := w.Node("bravo-1"), attempts.AsDuty(w.Context()), fmt.Sprint("churn", flight)
+	if _, _, err = n.File(ctx, operator, id, &provider.Request{Plan: plan}); err != nil {
+		_, _, err = n.File(ctx, operator, id, &provider.Request{Plan: plan, IfMatch: "*"})
+	}
+	require.NoError(w, err)
+	return plan.SizeBytes()
+}
+
+// withShelfOf restarts every keeper with so many bytes of room, and returns a moment at which alpha held some sky.
+func (w *world) withShelfOf(bytes int64) sample {
+	w.maxBytes = bytes
+	for _, name := range names {
+		old := w.keeper(name)
+		old.stop()
+		w.start(name, old.dir)
+	}
+	w.wait(time.Minute)
+	w.file(9, 0, 10*time.Minute)
+	w.wait(time.Second)
+	s := w.sample()
+	w.wait(65 * time.Second)
+	require.Len(w, w.requireShows("alpha-1", s).Holdings, 1)
+	return s
+}
+
+func TestKnownIssueARivalThatFillsHistoryWithinAnHourPushesOutEveryones(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		s := w.withShelfOf(1 << 18)
+		w.skip(time.Hour)
+		w.wait(62 * time.Second)
+		for flight := range 20 {
+			w.churn(flight, 2000)
+		}
+		w.wait(3 * time.Minute)
+		_, err = w.ask("alpha-1", s.at)
+	})
+	known.Issue(t, err == nil, "one provider's plans of the present hour pushed out a rival's earlier history")
+}
+
+func TestKnownIssueHistoryIsUnprovedOnceItsSignersHaveNewKeys(t *testing.T) {
+	var proved bool
+	inWorld(t, func(w *world) {
+		s := w.withShelfOf(1 << 30)
+		w.keySuffix = " again"
+		for _, name := range names {
+			old, c := w.keeper(name), w.Node(name).Index.Charter()
+			old.stop()
+			_, own := c.Node(name)
+			u := c.ProposeUpdate(own)
+			u.Nodes[0].Key = providertest.Key(name + w.keySuffix).Public().(ed25519.PublicKey)
+			u.Sign(providertest.Key(own.ID))
+			_, err := w.Node(name).Update(attempts.AsDuty(w.Context()), provider.Caller{Provider: true}, u, c.Version)
+			require.NoError(w, err)
+			w.start(name, old.dir)
+		}
+		w.wait(5 * time.Minute)
+		answer, err := w.ask("alpha-1", s.at)
+		require.NoError(w, err)
+		_, err = history.Verify(answer, w.Charter)
+		require.NoError(w, err, "the charter of that time verifies it")
+		proved = answer.Proved
+	})
+	known.Issue(t, proved, "a minute that every provider signed, and still holds, is no longer proved")
+}
+
+func TestKnownIssueABurstOfChangesKeepsABriefFlightOutOfHistory(t *testing.T) {
+	var listed int
+	inWorld(t, func(w *world) {
+		w.wait(2*time.Minute - time.Duration(w.now())*time.Microsecond%time.Minute + 2*time.Second)
+		for size := 0; size < 6<<20; w.wait(time.Second) {
+			size += w.churn(0, 4000)
+		}
+		w.file(7, 0, time.Hour) // It is bravo's too.
+		w.wait(time.Second)
+		s := w.sample()
+		require.Len(w, s.held, 1)
+		w.wait(time.Second)
+		_, err := w.Node("bravo-1").Cancel(attempts.AsDuty(w.Context()), operator, "7", "")
+		require.NoError(w, err)
+		w.wait(2 * time.Minute)
+		answer, err := w.ask("alpha-1", s.at)
+		require.NoError(w, err)
+		if listed = len(answer.Holdings); listed == 0 {
+			require.Equal(w, []string{"bravo"}, answer.Proof.Incomplete)
+		}
+	})
+	known.Issue(t, listed == 1, "a flight that held its sky is in no page")
+}
+
+func TestKnownIssueAnAnswerOfHistoryVerifiesWithAHoldingLeftOut(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		answer := w.requireShows("alpha-1", w.withShelfOf(1<<30))
+		answer.Holdings = nil
+		_, err = history.Verify(answer, w.Charter)
+	})
+	known.Issue(t, err != nil, "an answer that hides a flight verifies")
+}

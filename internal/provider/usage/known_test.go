@@ -1,0 +1,59 @@
+package usage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/usage"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func TestKnownIssueADeadNodesHoldRefusesFilingsNearALimit(t *testing.T) {
+	refusedFor := func(siblingRestarts bool) (lasted time.Duration) {
+		inPool(t, twoNodes, func(w world) {
+			a, b := w.Node("alpha-1"), w.Node("alpha-2")
+			acme := provider.Caller{Operator: "acme", Limits: access.DefaultLimits}
+			w.file(b, acme, "first", w.request(0.01))
+			b.BookLog.Cut(true) // It has no time to release anything.
+			b.Kill()
+			died := time.Now()
+			acme.Limits.HeldKm2Hours = 10
+			if siblingRestarts {
+				w.wait(15 * time.Second)
+				a.Kill()
+				a.Restart(t)
+			}
+			for ; lasted < 2*time.Minute; lasted = time.Since(died) {
+				_, _, err := a.File(w.ctx(), acme, "second", w.request(0.02))
+				if err == nil {
+					return
+				}
+				w.fails(503, err)
+				w.wait(100 * time.Millisecond)
+			}
+			w.Fatal("the hold never lapsed")
+		})
+		return lasted
+	}
+	plain, restarted := refusedFor(false), refusedFor(true)
+	known.Issue(t, plain+restarted == 0, "a filing within its limit got 503 for %v, and for %v if the sibling restarted", plain, restarted)
+}
+
+func TestKnownIssueConstraintsCountAgainstNoSubjectsLimit(t *testing.T) {
+	var counted bool
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		a.Oversee(struct{ usage.Intents }{})
+		reference := *w.file(a, operator, "f", w.request(0.01)).Entry
+		reference.Source = index.FromStandard
+		require.True(w, a.Counts(&reference))
+		reference.Kind = index.Restriction
+		counted = a.Counts(&reference)
+	})
+	known.Issue(t, counted, "a constraint's plan is left out of its subject's stored_mib")
+}
