@@ -17,3 +17,5 @@
 **Cost.** A small search in the ordered step every 10 s for each drone that is overdue. One that reports every 5 s is never overdue. One that reports seldom flags an activated follower needlessly, until its next report. It needs pool version 5.
 
 **Test.** Those of `index/linger_test.go`.
+
+**What a test of the fix found.** A report that came 35 s late put the end of its volumes off by as much. A place now notes how late it came. The silence still counts from the last report that the place can stand for, so such a warning can take 21 s.

@@ -11,3 +11,5 @@
 **Cost.** Sky stays closed for up to five minutes after such a version. Going back to Activated, or deleting the intent, frees it at once. It needs pool version 5.
 
 **Test.** `index.TestAStrayKeepsItsLastSkyUntilAVersionSaysWhereItIs`, `index.TestAStraysNextVolumeEndsWithoutFreeingTheOneBefore`.
+
+**What a test of the fix found.** A volume that had over 10 s to run was still freed by a version whose only new volume lay ahead. It is now kept for five minutes too, as it is if the new one only shrinks it. See `TestAVolumeThatHasYetToBeginFreesNoneOfAStraysSky`.

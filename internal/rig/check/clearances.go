@@ -238,7 +238,8 @@ func (w *worker) closesMissedPad(n uint32, p *solids, delay int64, c *call) bool
 		return false
 	}
 	return slices.ContainsFunc(p.all, func(v solid) bool {
-		if v.Start != p.start() || v.End+delay > c.Done+expirySlack {
+		isUnder := func(pad solid) bool { return pad.Start == p.start() && slices.Equal(pad.Outline, v.Outline) }
+		if !slices.ContainsFunc(p.all, isUnder) || v.End+delay > c.Done+expirySlack {
 			return false
 		}
 		now := *v.volume

@@ -70,6 +70,8 @@ type Conduct struct {
 	presumed *sketch
 	// replacedKeys are those of the first and the last pass to be replaced since a report was logged, or zero: see pass_replaced.go.
 	replacedKeys [2]PassKey
+	// cutPad is the pad of a waiting flight whose plan was granted without its past, or nil: see takeoff.go.
+	cutPad *sketch
 	// exits are the latest ways out of closures that it has been given: see way_out.go.
 	exits []exit
 
@@ -96,6 +98,7 @@ func (c *Conduct) fields(k *codec) {
 		list(k, &c.declarations, keptDeclarations, func(name *uint64) { number(k, name) })
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
+		k.sketch(&c.cutPad)
 		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })
 		replaced := c.replacedKeys != [2]PassKey{}
 		if k.flag(&replaced); replaced {
@@ -214,7 +217,9 @@ func (e *Entry) dropFalseJumps(old *Entry, dated int64) {
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
 func (s *state) followNewPlan(r row, e *Entry, f *filing) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
+	cutPad := e.cutPad
 	e.Conduct = old.Conduct
+	e.cutPad = cutPad
 	if f.wayOut != nil {
 		e.exits = f.wayOut.exits()
 	}
@@ -291,9 +296,13 @@ func (s *state) escalated(old, e *Entry) *Entry {
 
 // isAwaited reports whether an activated flight becomes nonconforming if its drone falls silent. A drone that is switched
 // off as it lands may leave a place which no report has freed. That goes on blocking, but the last word is `ground`, so there is no alarm.
+// A `ground` that was held up is not the last word, since the place has stood for later reports meanwhile.
 func (e *Entry) isAwaited() bool {
 	newest := e.Places.Newest()
-	return e.State == Activated && newest != nil && newest.Dated >= e.landing.dated
+	if e.State != Activated || newest == nil {
+		return false
+	}
+	return e.landing.dated <= max(newest.Dated, newest.Through-paceSlack-second/2)
 }
 
 // hasStrayed tells a drone that has left its plan from one that has only fallen silent, perhaps in a brief excursion.

@@ -103,3 +103,21 @@ func TestTheLateReportOfAShortHopPutsNoLandedDroneBack(t *testing.T) {
 		require.Empty(t, p.Hazards(f.ID), "a hop after %d s", hop/second)
 	}
 }
+
+// overtakenGround has a drone touch down and fly on for a while, before its `ground` comes and it falls silent.
+func (p pool) overtakenGround(while int64) *Entry {
+	f := p.fly("a", flight("f", pad(0, minute)))
+	p.hover(f, 1000)
+	p.tick(second + while)
+	p.hover(f, 1000)
+	p.report(f, 1000, 0, second, true)
+	p.tick(3 * minute)
+	return f
+}
+
+func TestAGroundThatWasHeldUpSilencesNoAlarm(t *testing.T) {
+	for _, while := range []int64{second, 8 * second} {
+		p := newPool(t)
+		require.NotEmpty(t, p.Hazards(p.overtakenGround(while).ID))
+	}
+}

@@ -112,3 +112,10 @@ func TestAStraysNextVolumeEndsWithoutFreeingTheOneBefore(t *testing.T) {
 	s.run(overstayLife)
 	require.False(t, s.refusesAt(2000, 2000) || s.refusesAt(3000, 2000))
 }
+
+func TestAVolumeThatHasYetToBeginFreesNoneOfAStraysSky(t *testing.T) {
+	s := newSeats(t)
+	s.strayIntent(minute)
+	s.goContingent(pad(0, 30*minute), disc(3000, 2000, 30, minute, 3*minute))
+	require.True(t, s.refusesAt(2000, 2000))
+}

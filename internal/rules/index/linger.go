@@ -31,7 +31,7 @@ func (l *lookout) fields(k *codec) {
 }
 
 // nextLook returns a run time, or geo.Forever. A place is overdue once its plan has left it, and a report that frees it is late.
-// That is timed from the report that made it, so a drone whose clock is slow, or whose reports are delayed, is not overdue.
+// The second is timed from the report that made it, so a drone whose clock is slow, or whose reports are delayed, is not overdue.
 func (p *Place) nextLook() int64 {
 	switch {
 	case !p.paced, p.published:
@@ -39,7 +39,7 @@ func (p *Place) nextLook() int64 {
 	case p.Course != inPlan, p.doubted: // The first has raised an alarm, and the second has a believed place beside it.
 		return geo.Forever
 	}
-	overdue := p.logged() + min(max(p.due, p.Through+renewalLead)-p.Dated, placeLife)
+	overdue := p.logged() + min(max(p.due-p.late, p.Through+renewalLead)-p.Dated, placeLife)
 	return max(overdue, p.looked+lookEvery)
 }
 

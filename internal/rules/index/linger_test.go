@@ -57,3 +57,14 @@ func TestAPunctualDroneWarnsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestALateLastReportDoesNotPutOffTheEndOfItsVolume(t *testing.T) {
+	p := newPool(t)
+	next := p.fly("b", flight("next", pad(15*second, 35*second)))
+	f := p.fly("a", flight("f", pad(-minute, 5*second), disc(1500, 1000, 30, 0, hour)))
+	p.report(f, 1000, 50, -35*second, false)
+	for now := second; now <= 22*second; now += second {
+		p.tick(now)
+	}
+	require.NotEmpty(t, p.Standing(next).Flags)
+}

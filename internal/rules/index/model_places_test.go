@@ -74,7 +74,7 @@ func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
 	}
 	rest := withoutPast(e.Plan, now)
 	flags := m.overlapping(e.ID, rest, func(o *Entry) bool { return o.Kind != Reservation || o.Priority >= e.Priority })
-	flags = append(flags, m.closingPad(p, &Commit{ID: e.ID}, e.Plan)...)
+	flags = append(flags, m.closingPad(p, &Commit{ID: e.ID}, e.planWithPad())...)
 	drones := slices.ContainsFunc(m.drones(p, e.ID), func(o *Entry) bool { return bruteOverlap(rest, o.Plan) })
 	require.Equal(t, len(flags) > 0 || drones, v.Outcome == Refused)
 }

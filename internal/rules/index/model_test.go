@@ -107,6 +107,7 @@ func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
 	case first.End > p.Now(), !isSmall(whole, firstVolume(whole)):
 		return nil
 	}
+	first, _ = missedPad(whole, p.Now())
 	first.Start, first.End = p.Now(), p.Present()+1
 	return m.overlapping(c.ID, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
 }

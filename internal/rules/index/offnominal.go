@@ -135,8 +135,33 @@ func (s *state) outdatedBy(intent ID, next *shape) []ID {
 	if old.astray.isPending() && old.astray.ends <= s.present()+MaxForesight { // It may be over by the sender's clock.
 		s.overstayAstray(old)
 	}
+	s.keepAstray(old, s.droppedBy(old, next))
 	kept := s.indexHazard(old.ID).id
 	return slices.DeleteFunc(slices.Clone(s.hazards[old.ID]), func(id ID) bool { return id == kept })
+}
+
+// droppedBy returns, for overstayLife from now, the off-nominal volumes that are open and that an intent's next version lacks.
+func (s *state) droppedBy(old *Entry, next *shape) (dropped []geo.Volume) {
+	hazard := s.offNominalOf(old)
+	if hazard == nil {
+		return nil
+	}
+	held := holder(next.Plan, newShape(hazard.Plan), s.present()+MaxForesight) // Its node may have cut off their past.
+	for i, v := range hazard.Plan.Volumes() {
+		if v.Start <= s.present()+ClockLead && !held(i) {
+			v.Start, v.End = s.clock.now, s.present()+overstayLife
+			dropped = append(dropped, v)
+		}
+	}
+	return dropped
+}
+
+// offNominalOf returns the entry that has an intent's off-nominal volumes, or nil.
+func (s *state) offNominalOf(e *Entry) *Entry {
+	if e.Kind == Hazard {
+		return e
+	}
+	return s.hazardOf(e.ID, e.Owner).entry
 }
 
 // saysWhereDroneIs reports whether an intent's next version has a volume that has begun, and that the old one lacks.
@@ -259,6 +284,11 @@ func (s *state) overstayAstray(e *Entry) {
 		v.Start, v.End = v.End, max(v.End, s.present())+overstayLife
 		kept = append(kept, v)
 	}
+	s.keepAstray(e, kept)
+}
+
+// keepAstray adds any volumes to the index's hazard for an intent.
+func (s *state) keepAstray(e *Entry, kept []geo.Volume) {
 	p, err := geo.NewPlan(kept)
 	if err != nil {
 		return
@@ -275,10 +305,7 @@ func (s *state) overstayAstray(e *Entry) {
 
 // endingAstray returns the off-nominal volumes that end before their intent, but for any that were over when it was written.
 func (s *state) endingAstray(e *Entry) []geo.Volume {
-	hazard := e
-	if e.Kind != Hazard {
-		hazard = s.hazardOf(e.ID, e.Owner).entry
-	}
+	hazard := s.offNominalOf(e)
 	if hazard == nil || e.astray == nil || e.astray.ends == 0 {
 		return nil
 	}

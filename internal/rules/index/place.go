@@ -125,6 +125,8 @@ type Place struct {
 	unvouched bool
 	// paced says that the place stands only for reports that are dated no later than datedBy.
 	paced bool
+	// late is how far the present was past Dated when it was logged.
+	late int64
 	// agreed counts the reports before it that form one track with it, up to outvoting.
 	agreed int
 	leash
@@ -148,6 +150,7 @@ func (p *Place) fields(k *codec) {
 		k.flag(&p.fringed)
 		k.flag(&p.unvouched)
 		k.flag(&p.paced)
+		number(k, &p.late)
 		number(k, &p.agreed)
 		p.leash.fields(k)
 		p.lookout.fields(k)

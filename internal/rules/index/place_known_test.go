@@ -21,3 +21,8 @@ func TestKnownIssueADroneThatIsSwitchedOffAsItLandsKeepsItsPlace(t *testing.T) {
 	p.tick(3 * minute)
 	known.Issue(t, !p.refusesAt(1000, 1000), "a drone that said `ground` once and was switched off blocks its pad")
 }
+
+func TestKnownIssueADroneThatBouncesAndFallsSilentGetsNoHazard(t *testing.T) {
+	p := newPool(t)
+	known.Issue(t, len(p.Hazards(p.overtakenGround(second/4).ID)) > 0, "a silent drone whose newest report is from the air has no hazard")
+}

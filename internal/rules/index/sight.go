@@ -181,7 +181,7 @@ func (c *Sight) addPlace(s *state, old, e *Entry, space *Place) *Verdict {
 	added := c.place(s, e, space)
 	added.leash = followed
 	if s.version() >= 5 {
-		added.agreed = old.Places.agreeing(c)
+		added.late, added.agreed = max(0, s.present()-c.Dated), old.Places.agreeing(c)
 		added.doubted = added.doubted && !added.outvotes(e.Places.Believed())
 	}
 	if e.Places = e.Places.with(added); e.Places == nil {

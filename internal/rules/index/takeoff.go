@@ -28,13 +28,14 @@ func (e *Entry) mayHaveLeft(present int64) bool {
 	return e.underWay(present) && !e.standsOnItsPad(present)
 }
 
-// standsOnItsPad reports whether a drone's last word is `ground`, from where its plan begins.
+// standsOnItsPad reports whether a drone has only ever said `ground`, and lastly from the pad where its plan begins.
 // One that said so in time for its take-off, and has since been silent for long, may have left as planned.
 func (e *Entry) standsOnItsPad(present int64) bool {
-	if e.landing.dated == 0 || e.inTheAir() {
+	if hasFlown := e.heard != 0; e.landing.dated == 0 || hasFlown || e.inTheAir() {
 		return false
 	}
-	isThere := e.Plan.Box(firstVolume(e.Plan)).Meets(e.landing.box().Grown(heldAcrossM))
+	first := firstVolume(e.Plan)
+	isThere := isSmall(e.Plan, first) && e.Plan.Box(first).Meets(e.landing.box().Grown(heldAcrossM))
 	return isThere && e.landing.dated > min(present-LinkLife, takeOffEnds(e.Plan))
 }
 
@@ -43,11 +44,11 @@ func (e *Entry) standsOnItsPad(present int64) bool {
 // The past blocks nobody, so such a plan meets nothing at its pad. But its drone would take off there, late and inside the
 // restriction. The search is of one small volume at one instant, so it needs no meter.
 func (s *state) closingPad(flight ID, p *geo.Plan) []*Entry {
-	now, first := s.shownNow.Load(), firstVolume(p)
-	if s.version() < 5 || p.Extent(first).End > now || !mayCopy(p, []int{first}) {
+	now := s.shownNow.Load()
+	pad, missed := missedPad(p, now)
+	if s.version() < 5 || !missed {
 		return nil
 	}
-	pad := p.Volume(first)
 	pad.Start, pad.End = now, max(now, s.shownPresent.Load())+1
 	asked, err := geo.NewPlan([]geo.Volume{pad})
 	if err != nil {
@@ -55,6 +56,41 @@ func (s *state) closingPad(flight ID, p *geo.Plan) []*Entry {
 	}
 	v := &survey{request: request{purpose: forClosures, self: flight, asked: asked}}
 	return v.read(s, unmetered()).entries(geo.Always)
+}
+
+// missedPad returns a plan's first pad, if its time is over, with all the heights of the climb that are over too.
+func missedPad(p *geo.Plan, now int64) (pad geo.Volume, missed bool) {
+	first := firstVolume(p)
+	if p.Extent(first).End > now || !mayCopy(p, []int{first}) {
+		return pad, false
+	}
+	pad = p.Volume(first)
+	for i := range p.Len() {
+		if other := p.Extent(i); other.End <= now && geo.SameOutline(p, i, p, first) {
+			pad.FloorM, pad.CeilingM = min(pad.FloorM, other.FloorM), max(pad.CeilingM, other.CeilingM)
+		}
+	}
+	return pad, true
+}
+
+// cutPad returns the pad that a waiting flight's plan has lost with its past, or nil. Its activation must still be checked there.
+func (f *filing) cutPad(s *state) *sketch {
+	waits := f.Source == FromFlight && !f.survey.rivalry.underWay
+	if s.version() < 5 || !waits || f.granted == f.survey.shape {
+		return nil
+	}
+	if pad, missed := missedPad(f.survey.shape.Plan, s.shownNow.Load()); missed {
+		return sketchOf([]geo.Volume{pad})
+	}
+	return nil
+}
+
+// planWithPad returns a plan that begins with the flight's pad.
+func (e *Entry) planWithPad() *geo.Plan {
+	if e.cutPad != nil {
+		return e.cutPad.Plan
+	}
+	return e.Plan
 }
 
 // closingPad is that of a commit's plan. Raw reservations and standard intents have no take-off that the index knows of.

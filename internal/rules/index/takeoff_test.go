@@ -149,3 +149,35 @@ func TestTheActivationOfAPostponedFlightIsRememberedForItsRepeat(t *testing.T) {
 	earlier, _ := p.Recall(FilingsOf("a"), 7, 1)
 	require.NotNil(t, earlier)
 }
+
+func TestAStopOnTheWayPostponesNoFlight(t *testing.T) {
+	for _, c := range []struct {
+		first   geo.Volume
+		reports bool
+	}{{rectangle(900, 950, 3000, 100, 0, 10*minute), false}, {pad(0, 10*minute), true}} {
+		p := newPool(t)
+		p.file("b", flight("other", disc(5000, 1000, 30, 0, 10*minute)))
+		f := p.fly("a", flight("f", c.first))
+		if p.tick(second); c.reports {
+			p.hover(f, 1000)
+		}
+		p.tick(30 * second)
+		p.report(f, 1000, 0, 30*second, true)
+		p.must(Refused, "a", flight("f", c.first, disc(5000, 1000, 30, minute, 2*minute)).window(hour).over(f))
+	}
+}
+
+func TestAPadIsClosedAtAnyHeightOfItsClimbEvenOnceThatIsCutOff(t *testing.T) {
+	p, climb, overhead := newPool(t), pad(5*second, 25*second), pad(minute, hour)
+	climb.FloorM, climb.CeilingM, overhead.FloorM, overhead.CeilingM = 100, 200, 150, 900
+	late := flight("order", append(delivery().Plan.Volumes(), climb)...)
+	p.file("b", flight("earlier", pad(0, 10*second), disc(9000, 1000, 30, 0, hour)))
+	p.tick(minute)
+	f := p.file("a", late)
+	require.Equal(t, 1, f.Plan.Len())
+	p.file("a", restriction("fire", overhead))
+	p.reload()
+	p.must(Refused, "a", &Activate{ID: f.ID})
+	p.must(Refused, "a", late.over(f))
+	require.NoError(t, p.Verify())
+}

@@ -18,6 +18,8 @@ const (
 	maxExits = 8
 	// closureLead is how soon before a closure begins a drone in its space counts as inside it.
 	closureLead = 60 * second
+	// recentReport is for how long after it has come a report says where a way out begins.
+	recentReport = 15 * second
 	// keepOffM is how far a way out of a hazard stays from the position of the drone that caused it.
 	keepOffM = 100
 	// nearPlaceM is the furthest that a report can be from the Fix of the place that stands for it.
@@ -43,7 +45,7 @@ func (r *Reader) Trapped(flight ID, last Report) *Fix {
 	if r.s.version() < 5 || e == nil || last.OnGround {
 		return nil
 	}
-	if place := e.Places.Believed(); place == nil || last.Time < max(place.Dated, present-longestStand) {
+	if place := e.Places.Believed(); place == nil || last.Time < max(place.Dated, present-place.late-recentReport) {
 		return nil
 	}
 	if !slices.ContainsFunc(r.closuresAt(flight, last, present), func(closure *Entry) bool { return r.hasComeOver(closure, e) }) {
@@ -83,7 +85,7 @@ func (r *Reader) NeedsPosition(party string, c *Commit, heard int64) bool {
 		return false
 	}
 	place := e.Places.Believed()
-	if place == nil || place.Dated <= heard || place.Through < r.s.shownPresent.Load()-longestStand {
+	if place == nil || place.Dated <= heard || place.Through+place.late < r.s.shownPresent.Load()-recentReport {
 		return false
 	}
 	around := place.box().Grown(nearPlaceM)

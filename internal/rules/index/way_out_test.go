@@ -156,3 +156,15 @@ func TestAStrayGetsAWayOutOnlyOfAClosureThatCameAfterItsClearance(t *testing.T) 
 		p.must(want, "a", p.turn(f, 1200, low(disc(1200, 1000, 30, 0, minute))))
 	}
 }
+
+func TestAWayOutCountsAReportsAgeFromItsArrival(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(-minute, hour)))
+	p.file("a", restriction("fire", disc(1000, 1000, 800, 0, hour)))
+	p.report(f, 1000, 50, -20*second, false)
+	for _, waited := range []int64{15 * second, 16 * second} {
+		p.tick(waited)
+		drone := p.Reader(t.Context()).Trapped(f.ID, Report{Point: at(1000, 1000), AltitudeM: 50, Time: t0 - 20*second})
+		require.Equal(t, waited == 15*second, drone != nil)
+	}
+}
