@@ -21,3 +21,5 @@ An activated flight that never reports still counts as having left, since nothin
 **Test.** `index.TestAClosedPadRefusesATakeOffThatIsOver`, `index.TestAClosedPadRefusesALateActivation` and `index.TestAnActivatedFlightWaitsOnlyWhileItsDroneStandsOnItsPad`, at both versions. The index's model and the checker have learned the rule. `TestAnOverlapThatIsOverIsNoFlag` demanded just such an activation, so it now waits for the pad to open first.
 
 **What a test of the fix found.** A drone that stopped at the far end of a long first volume passed for one that had not left, so its plan was postponed. It must now be on a pad, and never have reported from the air. Only the lowest volume of a climb was searched, and now the whole column is. A plan that was granted without its past lost its pad, so the flight now keeps that. See `TestAStopOnTheWayPostponesNoFlight` and `TestAPadIsClosedAtAnyHeightOfItsClimbEvenOnceThatIsCutOff`.
+
+Keeping the pad adds a byte to each flight. It was first stored beside a flight's places, which a snapshot leaves out until it is activated. The test's reload caught that.

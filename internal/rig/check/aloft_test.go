@@ -267,6 +267,17 @@ var skyFaults = []fault{
 	{"a drone in the air is refused the repeat of its activation", TrueRefusal, func(s *script) {
 		s.activateOutranked(true, pick(s, ok, conflict))
 	}},
+	{"a closed pad refuses a drone that has left it", TrueRefusal, func(s *script) {
+		s.launch(onward)
+		time.Sleep(time.Minute)
+		if s.planted {
+			s.report(1, inside, nil)
+		}
+		closed := s.entries(rivalAt(0, 1))
+		closed[0]["kind"] = "restriction"
+		refusal := object{"error": object{"code": "conflict"}, "conflicts": closed, "missed": []object{}}
+		s.exchange("a", http.MethodPut, "/v1/flights/hovering", "hovering-active", s.request(onward.moved("later", cell{0, 0}, cell{2, 1})), conflict, refusal)
+	}},
 	{"a late report is judged by the present", Conformance, func(s *script) {
 		s.launch(onward)
 		time.Sleep(time.Minute)

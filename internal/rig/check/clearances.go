@@ -181,7 +181,7 @@ func (w *worker) judgeLists(f *flight, c *call, what lazy) {
 	o, p := c.Obstacles, prepare(c.Ask.offered(c.Obstacles.Alternative))
 	met := w.contacts(w.all, f, p, 0, c.span())
 	for _, n := range o.Conflicts {
-		if !w.blocks(n, p, 0, met, c.Ask.Priority) && !w.closesMissedPad(n, p, 0, c) {
+		if !w.blocks(n, p, 0, met, c.Ask.Priority) && !w.closesMissedPad(n, f, p, 0, c) {
 			w.broke(TrueRefusal, "%+v does not block %v", w.Entries[w.sights[n].entry], what)
 		}
 	}
@@ -211,8 +211,8 @@ func (w *worker) judgeLists(f *flight, c *call, what lazy) {
 // judgeRefusedActivation accepts conflicts with any plan that the flight can have had.
 func (w *worker) judgeRefusedActivation(f *flight, c *call, what lazy) {
 	for _, n := range c.Obstacles.Conflicts {
-		if !slices.ContainsFunc(f.states, func(s *state) bool {
-			return !s.absent && s.possible(c.span()) && (s.plan == nil || s.window > 0 || w.closesMissedPad(n, s.plan, s.delay, c) ||
+		if !w.closesAskedPad(n, f, c) && !slices.ContainsFunc(f.states, func(s *state) bool {
+			return !s.absent && s.possible(c.span()) && (s.plan == nil || s.window > 0 ||
 				w.blocks(n, s.plan, s.delay, w.contacts(w.all, f, s.plan, s.delay, c.span()), s.priority+1))
 		}) {
 			w.broke(TrueRefusal, "%+v does not block %v", w.Entries[w.sights[n].entry], what)
@@ -229,24 +229,6 @@ func (w *worker) blocks(n uint32, p *solids, delay int64, met map[*state]contact
 	return obstacle == nil || slices.ContainsFunc(prepare(obstacle).all, func(v solid) bool {
 		w.probe.aim(v)
 		return w.probe.meetsAny(&state{plan: p, delay: delay}) != apart
-	})
-}
-
-// closesMissedPad reports whether a listed restriction may, during a call, be over the first volume of a plan that has missed its take-off.
-func (w *worker) closesMissedPad(n uint32, p *solids, delay int64, c *call) bool {
-	if c.Raw || w.Entries[w.sights[n].entry].Kind != "restriction" {
-		return false
-	}
-	return slices.ContainsFunc(p.all, func(v solid) bool {
-		isUnder := func(pad solid) bool { return pad.Start == p.start() && slices.Equal(pad.Outline, v.Outline) }
-		if !slices.ContainsFunc(p.all, isUnder) || v.End+delay > c.Done+expirySlack {
-			return false
-		}
-		now := *v.volume
-		now.Start, now.End = v.End+delay, c.Done+expirySlack+1 // Pool time may trail by any amount.
-		w.probe.aim(solid{&now, v.points, v.outline})
-		closed := w.Sightings[n].Plan
-		return closed == nil || w.probe.meetsAny(&state{plan: prepare(closed)}) != apart
 	})
 }
 

@@ -2,10 +2,13 @@ package check
 
 // This file judges the activation of a flight that is activated already, and has had a new plan since.
 // A drone that is known to be in the air gets 200. Any other is checked as for its first activation.
+// It also knows when a closed pad may refuse a flight whose take-off is over.
 
 import (
 	"net/http"
 	"slices"
+
+	"github.com/golang/geo/r3"
 )
 
 func (w *worker) judgeSecondActivation(f *flight, c *call) {
@@ -55,4 +58,46 @@ func (f *flight) isSurelyAloft(during span) bool {
 	return !landed && slices.ContainsFunc(f.reports, func(r *report) bool {
 		return r.Answered && r.Done < during.from && during.to < r.Sent+keptFor
 	})
+}
+
+// widestPadM is more than the diagonal of any pad.
+const widestPadM = 1500
+
+// closesMissedPad reports whether a listed restriction may, during a call, be over the pad of a plan that has missed its take-off. f may be nil.
+func (w *worker) closesMissedPad(n uint32, f *flight, p *solids, delay int64, c *call) bool {
+	hasLeft := f != nil && f.isSurelyAloft(c.span())
+	if c.Raw || hasLeft || w.Entries[w.sights[n].entry].Kind != "restriction" {
+		return false
+	}
+	return slices.ContainsFunc(p.all, func(v solid) bool {
+		isUnder := func(pad solid) bool { return pad.Start == p.start() && slices.Equal(pad.Outline, v.Outline) }
+		if !v.mayBePad() || !slices.ContainsFunc(p.all, isUnder) || v.End+delay > c.Done+expirySlack {
+			return false
+		}
+		now := *v.volume
+		now.Start, now.End = v.End+delay, c.Done+expirySlack+1 // Pool time may trail by any amount.
+		w.probe.aim(solid{&now, v.points, v.outline})
+		closed := w.Sightings[n].Plan
+		return closed == nil || w.probe.meetsAny(&state{plan: prepare(closed)}) != apart
+	})
+}
+
+// closesAskedPad is closesMissedPad for an activation. The plan in force may have lost its pad with its past.
+func (w *worker) closesAskedPad(n uint32, f *flight, c *call) bool {
+	return slices.ContainsFunc(f.puts(), func(put *call) bool {
+		return put.Sent <= c.Done && slices.ContainsFunc(put.Ask.plans(), func(p *plan) bool { return w.closesMissedPad(n, f, prepare(p), put.delay(), c) })
+	})
+}
+
+// delay is the one that a put was granted, or zero if that is not known.
+func (c *call) delay() int64 {
+	if c.Got == nil {
+		return 0
+	}
+	return c.Got.Delay
+}
+
+func (s solid) mayBePad() bool {
+	isFar := func(corner r3.Vector) bool { return distanceM(s.points[0], corner)+2*s.RadiusM > widestPadM }
+	return !slices.ContainsFunc(s.points, isFar)
 }

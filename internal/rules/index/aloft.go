@@ -70,8 +70,6 @@ type Conduct struct {
 	presumed *sketch
 	// replacedKeys are those of the first and the last pass to be replaced since a report was logged, or zero: see pass_replaced.go.
 	replacedKeys [2]PassKey
-	// cutPad is the pad of a waiting flight whose plan was granted without its past, or nil: see takeoff.go.
-	cutPad *sketch
 	// exits are the latest ways out of closures that it has been given: see way_out.go.
 	exits []exit
 
@@ -98,7 +96,6 @@ func (c *Conduct) fields(k *codec) {
 		list(k, &c.declarations, keptDeclarations, func(name *uint64) { number(k, name) })
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
-		k.sketch(&c.cutPad)
 		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })
 		replaced := c.replacedKeys != [2]PassKey{}
 		if k.flag(&replaced); replaced {
@@ -217,9 +214,7 @@ func (e *Entry) dropFalseJumps(old *Entry, dated int64) {
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
 func (s *state) followNewPlan(r row, e *Entry, f *filing) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
-	cutPad := e.cutPad
 	e.Conduct = old.Conduct
-	e.cutPad = cutPad
 	if f.wayOut != nil {
 		e.exits = f.wayOut.exits()
 	}

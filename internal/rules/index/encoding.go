@@ -305,6 +305,9 @@ func (e *Entry) fields(k *codec) {
 			k.array(e.Forebears[:])
 		}
 	}
+	if k.gated >= 5 && e.Source == FromFlight {
+		k.sketch(&e.cutPad)
+	}
 	if !k.legacy && e.State != Accepted {
 		e.flyingFields(k)
 	}

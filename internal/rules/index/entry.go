@@ -227,6 +227,8 @@ type Entry struct {
 	Forebears Forebears
 
 	weight weight
+	// cutPad is the pad of a waiting flight whose plan was granted without its past, or nil: see takeoff.go.
+	cutPad *sketch
 	// Shared is set for an Undeclared one that was granted although it may overlap a reservation of declared priority.
 	Shared bool
 	// Plain is set for an Undeclared one that was granted under plain overlap, or keeps an overlap from then.

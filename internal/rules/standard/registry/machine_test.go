@@ -191,7 +191,7 @@ func busyMachine(t testing.TB, edits ...func(*charter.Charter)) (*Machine, *traf
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
 	for version, want := range map[versions.Pool]string{
 		4: "7561bb53cb673a8bf7cc909ed6f3908c2089c9cfe12d5aff245cccb1cac03b82",
-		5: "79be2990d8af5042cd89d759e13bd3b53911432d5f804d196e84f6f639a53522",
+		5: "8019584f9f40f949b0c277f5b01816b6c5d685ae19fc4e9510286c2342ff9a15",
 	} {
 		m, _ := busyMachine(t, func(c *charter.Charter) { c.SetInForce(version) })
 		hash := m.state.Load().hash([32]byte{})
