@@ -4,6 +4,7 @@ package mavlink
 // A router gives both one address, so they are told apart by when they booted and by where they are.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -27,9 +28,9 @@ type identity struct {
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
 	alone    solo
-	// otherHeard is when a second drone last showed itself.
-	otherHeard time.Time
-	twins      twins
+	// otherHeard is when a second drone's clock was last heard, and leapedAt is when a position last leapt.
+	otherHeard, leapedAt time.Time
+	twins                twins
 }
 
 // solo is a run of positions that are all out of reach, and began with a drone that says that it flies. The zero value is none.
@@ -48,14 +49,17 @@ func (s *solo) ground() {
 
 // shared reports whether a second drone is using the system id.
 func (i *identity) shared(now time.Time) bool {
-	return i.twins.confused || now.Sub(i.otherShown()) <= patience
+	return i.twins.confused || now.Sub(i.otherShown()) <= patience || now.Sub(i.leapedAt) <= patience
 }
 
+// otherShown is when a second drone last showed itself. One drone's fix leaps too as it settles, but
+// two drones' positions go to and fro. So a leap counts only if positions have also gone back.
 func (i *identity) otherShown() time.Time {
-	if i.twins.heardAt.After(i.otherHeard) {
-		return i.twins.heardAt
+	shown := []time.Time{i.otherHeard, i.twins.heardAt}
+	if i.leapedAt.Sub(i.twins.backAt) <= patience {
+		shown = append(shown, i.leapedAt)
 	}
-	return i.otherHeard
+	return slices.MaxFunc(shown, time.Time.Compare)
 }
 
 // followsClock reports whether a SYSTEM_TIME may be from the flight's drone, whose clock so far is c.
@@ -99,7 +103,7 @@ func (i *identity) leaps(at client.Position, flies bool, armedAt, now time.Time)
 		i.alone, i.last = solo{}, at
 		return false
 	}
-	i.otherHeard = now
+	i.leapedAt = now
 	return true
 }
 

@@ -130,3 +130,25 @@ func TestAFixThatIsCorrectedJustBeforeTheLandingIsFollowed(t *testing.T) {
 		require.Zero(r, r.declarations)
 	})
 }
+
+func TestAFixThatSettlesOnThePadIsNoSecondDrone(t *testing.T) {
+	for _, leaps := range []int{1, 2} {
+		simulate(t, func(r *rig) {
+			r.run(Bridge{Landings: 1})
+			r.northM = 250 * float64(leaps)
+			r.stay(3)
+			for range leaps {
+				r.stay(1)
+				r.northM -= 250
+			}
+			r.stay(3)
+			r.armed = true
+			r.stay(4)
+			r.armed = false
+			r.stay(72)
+			require.Zero(r, r.declarations)
+			require.Equal(r, client.StatusGround, r.last().Status)
+			require.Less(r, distanceM(r.last().Point, north(0)), 1.0)
+		})
+	}
+}

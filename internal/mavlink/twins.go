@@ -28,6 +28,9 @@ type twins struct {
 	armed bool
 	// apartAt is when two positions were last so far apart that their places tell the drones apart.
 	apartAt time.Time
+	// left is the earlier of those two places, and backAt is when a position last leapt back to such a place.
+	left   client.LngLat
+	backAt time.Time
 	// turns has the last three times at which heartbeats changed between armed and disarmed, the earliest first. One short hop gives two.
 	turns  [3]time.Time
 	second secondClock
@@ -80,7 +83,10 @@ func (t *twins) compare(a, b client.Position, now time.Time) {
 	between, acrossM := a.Time.Sub(b.Time).Abs(), distanceM(a.Point, b.Point)
 	explainedM := slackM + (max(*a.SpeedMS, *b.SpeedMS)+slackMS)*between.Seconds()
 	if acrossM > reachM(between) {
-		t.apartAt = now
+		if distanceM(a.Point, t.left) <= samePlaceM {
+			t.backAt = now
+		}
+		t.apartAt, t.left = now, b.Point
 	}
 	inTwoPlaces := between <= time.Second && math.Hypot(acrossM, a.AltitudeM-b.AltitudeM) > explainedM
 	if inTwoPlaces && now.Sub(t.turns[0]) <= patience {
