@@ -1,6 +1,7 @@
 package f3548
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -96,4 +97,23 @@ func TestALongCorridorGetsATurnOnlyWhereItLost(t *testing.T) {
 	require.True(t, holdsUp(1000, 0))
 	require.True(t, holdsUp(15_000, 0))
 	require.False(t, holdsUp(15_000, 15_000))
+}
+
+func TestAWidePlanGetsATurnAgainstAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, plainOverlap)
+		slow, quick := twoRivals(r)
+		wide := func(key ...string) object {
+			v := r.geo(spot{})
+			v.RadiusM = 5500
+			return with(r.intent(), "extents", []json.RawMessage{appendVolume(nil, v)}, "key", key)
+		}
+		first, path := quick.create(wide()), intents+uuid.NewString()
+		for range 2 {
+			slow.call(http.StatusConflict, http.MethodPut, path, wide(uuid.NewString()))
+		}
+		overtaking := meanwhile(func() gjson.Result { return quick.refused(http.StatusConflict, wide(first.ovn())) })
+		second := slow.write(http.StatusCreated, path, wide(first.ovn()))
+		require.Equal(t, []string{second.id}, idsOf((<-overtaking).Get("missing_operational_intents")))
+	})
 }

@@ -51,10 +51,20 @@ func (s *sky) narrow(missing []*registry.Reference) {
 	corridor := s.boxes
 	s.boxes = nil
 	for _, theirs := range skyOf(winner.Plan).boxes {
-		if i := slices.IndexFunc(corridor, theirs.Meets); i >= 0 && !s.add(theirs) {
-			s.add(corridor[i])
+		i := slices.IndexFunc(corridor, theirs.Meets)
+		if i >= 0 && !s.add(theirs) && !s.add(corridor[i]) {
+			s.add(middle(theirs, corridor[i])) // Both are too wide. One point of both is enough to hold up the winner's like.
 		}
 	}
+}
+
+// middle returns the point in the middle of what two boxes share. They must meet.
+func middle(a, b geo.Box) geo.Box {
+	if b.West-a.West > a.Width { // Longitudes wrap. From here on, b's west is inside a.
+		a, b = b, a
+	}
+	lat := int32((int64(max(a.South, b.South)) + int64(min(a.North, b.North))) / 2)
+	return geo.Box{West: b.West + min(b.Width, a.Width-(b.West-a.West))/2, South: lat, North: lat}
 }
 
 // add takes in a box, unless the sky would then be too wide.
