@@ -109,12 +109,18 @@ func (n *notifier) serveDuty(ctx context.Context) {
 		}
 		resign()
 	})
+	sort := func(news registry.News, notices []tally.Notice, put func(*outbox, *letter) bool) {
+		if news.Gone && len(notices) > 0 {
+			s.gone.add(news.Withdrawal())
+		}
+		n.sort(ctx, news, notices, put, &parts)
+	}
 	catchUp := func() {
-		n.catchUp(s, func(news registry.News, notices []tally.Notice) { n.sort(ctx, news, notices, (*outbox).owe, &parts) })
+		n.catchUp(s, func(news registry.News, notices []tally.Notice) { sort(news, notices, (*outbox).owe) })
 	}
 	take := func(news registry.News) {
 		follows := !s.skipped.Load()
-		n.sort(ctx, news, news.Audience.Notices(), (*outbox).enqueue, &parts)
+		sort(news, news.Audience.Notices(), (*outbox).enqueue)
 		if follows {
 			s.sorted.Store(&progress{All: news.Cursor})
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -110,6 +111,28 @@ func TestWhatANotifierOwedIsPostedByTheNext(t *testing.T) {
 	r.awaitProgress(1)
 	r.betweenNotifiers(func() { isBack.Store(true) })
 	uss.requireToldOf(t, id)
+}
+
+func TestAnOwedWithdrawalOutlastsItsNotifiers(t *testing.T) {
+	t.Parallel()
+	r, uss := newSubscriber(t)
+	r.nodes["alpha"].book.gated.Store(true)
+	var isBack atomic.Bool
+	one, two := twoRivals(r)
+	one.subscribe(r.watch(spot{}, uss.behind(t, func(gjson.Result) bool { return !isBack.Load() })))
+	f := two.create(r.intent(spot{}))
+	id, _ := index.ParseID(f.id)
+	require.NoError(t, r.nodes["bravo"].server.Cancel(attempts.AsDuty(t.Context()), id, f.token())) // It leaves no tombstone.
+	r.awaitProgress(1)
+	r.betweenNotifiers(func() { r.reserve(spot{eastM: 20_000}, 0) }) // So that the second notifier's record differs.
+	r.awaitProgress(1)
+	r.betweenNotifiers(func() { isBack.Store(true) })
+	post := uss.post(t)
+	require.Equal(t, f.id, post.Get("operational_intent_id").String())
+	require.False(t, post.Get("operational_intent").Exists())
+	r.awaitProgress(0)
+	record, _, _ := r.nodes["alpha"].book.Get(progressKey)
+	require.NotContains(t, string(record), f.id)
 }
 
 func TestAPostThatFailsIsOwedAndHoldsUpNoOther(t *testing.T) {

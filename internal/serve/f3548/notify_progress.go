@@ -42,6 +42,8 @@ type Book interface {
 type progress struct {
 	All    uint64            `json:"all"`
 	Behind map[string]uint64 `json:"behind,omitempty"`
+	// Gone has the withdrawals after the earliest of those cursors.
+	Gone []registry.Withdrawal `json:"gone,omitempty"`
 }
 
 func (p progress) of(url string) uint64 {
@@ -62,6 +64,7 @@ type spell struct {
 	heardFrom atomic.Uint64
 	// resumed asks for a catch-up.
 	resumed chan struct{}
+	gone    withdrawals
 }
 
 func (s *spell) skip() {
@@ -80,15 +83,20 @@ func (n *notifier) catchUp(s *spell, owe func(registry.News, []tally.Notice)) {
 		if err != nil {
 			return
 		}
+		for _, w := range saved.Gone {
+			s.gone.add(w)
+		}
 		from = &saved
 		s.sorted.Store(from)
 	}
 	s.skipped.Store(false)
-	cursor := n.Registry.Backlog(from.of, func(news registry.News, notices []tally.Notice) {
+	oweUnheard := func(news registry.News, notices []tally.Notice) {
 		if news.Cursor < s.heardFrom.Load() {
 			owe(news, notices)
 		}
-	})
+	}
+	n.Registry.Recall(from.Gone, from.of, oweUnheard)
+	cursor := n.Registry.Backlog(from.of, oweUnheard)
 	if !s.skipped.Load() {
 		s.sorted.Store(&progress{All: cursor})
 	}
@@ -117,7 +125,9 @@ func (n *notifier) saveProgress(ctx context.Context, s *spell) {
 		case n.Book.PoolVersion() < 5, !n.Registry.HasSubscriptions(n.Provider):
 			continue
 		}
-		value, _ := json.Marshal(n.told(*sorted))           // It holds only text and numbers.
+		told := n.told(*sorted)
+		told.Gone = s.gone.after(told, n.Registry.Index().Now())
+		value, _ := json.Marshal(told)                      // It holds only text and numbers.
 		if slices.Equal(value, saved) || ctx.Err() != nil { // Outboxes are thrown away as the duty ends.
 			continue
 		}

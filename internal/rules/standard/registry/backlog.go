@@ -50,7 +50,7 @@ func (m *Machine) readers(heard func(url string) uint64) (all []reader) {
 }
 
 // Backlog tells of what has changed since each base URL last heard, and returns the cursor up to which it has.
-// It may tell of something twice. The index keeps no earlier plans, and of what has gone it keeps only flights.
+// It may tell of something twice. The index keeps no earlier plans, and of what has gone it keeps only flights, for seconds.
 func (m *Machine) Backlog(heard func(url string) uint64, tell func(News, []tally.Notice)) uint64 {
 	open, cursor := m.index.All()
 	m.trail.last.Load().applied.Wait() // The listener has then heard of all that is open.
@@ -66,7 +66,7 @@ func (m *Machine) Backlog(heard func(url string) uint64, tell func(News, []tally
 		s.mu.RLock()
 		r := s.resolve(e)
 		s.mu.RUnlock()
-		if notices := concerned(readers, e, changed, now); r != nil && len(notices) > 0 {
+		if notices := concerned(readers, e.Kind, reachOf(e.Plan), changed, now); r != nil && len(notices) > 0 {
 			tell(News{Cursor: changed, Gone: e.State.Closed(), reference: r}, notices)
 		}
 	}
@@ -98,9 +98,9 @@ func (m *Machine) isStray(e *index.Entry) bool {
 }
 
 // concerned lists the readers that watch an entry's sky, and have not heard as far as its change.
-func concerned(readers []reader, e *index.Entry, changed uint64, now int64) (notices []tally.Notice) {
-	x, topic := reachOf(e.Plan), tally.Intents
-	if e.Kind == index.Restriction {
+func concerned(readers []reader, kind index.Kind, x extent, changed uint64, now int64) (notices []tally.Notice) {
+	topic := tally.Intents
+	if kind == index.Restriction {
 		topic = tally.Constraints
 	}
 	for _, r := range readers {

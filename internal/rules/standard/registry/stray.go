@@ -110,11 +110,14 @@ func (m *Machine) tellOf(s *state, news News, before, after extent) {
 
 // Span returns the first and last times of a reference's volumes.
 func (r *Reference) Span() (start, end int64) {
-	if len(r.hazards) > 0 {
-		return r.extent.start, r.extent.end
+	if r.isOnlyItsPlan() {
+		return r.Plan.Span()
 	}
-	return r.Plan.Span()
+	return r.extent.start, r.extent.end
 }
+
+// isOnlyItsPlan is false for a stray, which has hazards too, and for a recalled withdrawal, which has only an extent.
+func (r *Reference) isOnlyItsPlan() bool { return len(r.hazards) == 0 && r.Plan != nil }
 
 // Volumes returns a native reference's two lists, as the standard wants them for its state. A
 // contingent intent may have no nominal volumes, so its plan, which it still holds, is listed as off nominal.

@@ -1,0 +1,43 @@
+package registry
+
+// A flight is cancelled while a subscriber is down, and the index forgets it seconds later. The state then cannot
+// show that the subscriber has yet to be told. So whoever notifies keeps a Withdrawal for as long as that is owed.
+
+import (
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/tally"
+)
+
+// Withdrawal is enough of a reference that has left the sky to tell of that later.
+type Withdrawal struct {
+	ID     string     `json:"id"`
+	Owner  string     `json:"owner"`
+	Kind   index.Kind `json:"kind"`
+	Cursor uint64     `json:"cursor"`
+	Box    geo.Box    `json:"box"`
+	Start  int64      `json:"start"`
+	End    int64      `json:"end"`
+}
+
+// Withdrawal sums up news that is Gone.
+func (n *News) Withdrawal() Withdrawal {
+	r := n.Reference()
+	x := r.extent
+	if r.isOnlyItsPlan() {
+		x = reachOf(r.Plan)
+	}
+	return Withdrawal{ID: r.ID.String(), Owner: r.Owner, Kind: r.Kind, Cursor: n.Cursor, Box: x.box, Start: x.start, End: x.end}
+}
+
+// Recall tells of each withdrawal to the base URLs that have not heard as far as it.
+func (m *Machine) Recall(gone []Withdrawal, heard func(url string) uint64, tell func(News, []tally.Notice)) {
+	readers, now := m.readers(heard), m.index.Now()
+	for _, w := range gone {
+		id, _ := index.ParseID(w.ID) // News.Withdrawal wrote it.
+		r := &Reference{Entry: &index.Entry{ID: id, Owner: w.Owner, Kind: w.Kind}, extent: extent{box: w.Box, start: w.Start, end: w.End}}
+		if notices := concerned(readers, w.Kind, r.extent, w.Cursor, now); len(notices) > 0 {
+			tell(News{Cursor: w.Cursor, Gone: true, reference: r}, notices)
+		}
+	}
+}
