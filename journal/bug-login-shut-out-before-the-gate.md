@@ -10,4 +10,6 @@
 
 **Cost.** Every webhook that a login put stops at the gate until it is put again. Passes that such a user had read last until their flights end, unless logins are turned off and on.
 
+**Still open.** The gate could order new passes, as a narrowing under version 5 does. That order was tried just after a gate, and it also ended the pass of an activated flight whose operator had only an issued credential, since no node knows which operators a login has been. Every upgrade would then cut off drones in the air, so the moment is left to the administrator. `TestKnownIssueALoginThatWasShutOutBeforeTheGateKeepsItsPasses` shows the bug.
+
 **Test.** `TestALoginsWebhookFromBeforeTheGateStopsThereUntilItIsPutAgain`. It replaces a test which demanded that the webhook outlast the gate.

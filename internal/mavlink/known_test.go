@@ -1,6 +1,7 @@
 package mavlink
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +33,17 @@ func TestKnownIssueADroneThatBootsAfterAnotherIsLostIsTakenForIt(t *testing.T) {
 		kept = r.ends == 0
 	})
 	known.Issue(t, kept, "a spare's landing ends the flight of a drone that is in the air")
+}
+
+func TestKnownIssueANearSparePassesForTheDroneAtFirst(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.run(Bridge{Landings: 1})
+		r.takeOff()
+		r.Cleanup(r.spareAt(-120, r.booted.Add(-500*time.Millisecond)))
+		r.stay(5)
+		kept = !slices.ContainsFunc(r.reports, func(at client.Position) bool { return distanceM(at.Point, north(0)) > 1 })
+		r.reports = nil // The rig would fail the test for them.
+	})
+	known.Issue(t, kept, "a parked spare's place was reported as that of the drone in the air")
 }
