@@ -6,8 +6,10 @@
 
 **Cause.** The old plan was kept only up to the index's present, which trails. And a stray report from before a change still counted as no news, which only version 4 has reason for.
 
-**Fix.** A change carries its node's clock, and the old plan holds until then, up to 10 s past the present. A fixed allowance would have excused true strays just after the change. The exception for stray reports is now version 4's alone.
+**Fix.** A change carries its node's clock, and the old plan holds until then, if that is within 1 s of the present. A fixed allowance would have excused true strays just after the change. The exception for stray reports is now version 4's alone.
 
 **Cost.** Eight bytes in a change, and one in any other commit.
 
 **Test.** `provider.TestAReportThatAChangeOvertakesIsJudgedByThePlanOfItsTime`.
+
+**A wrong guess.** The first fix believed that clock for up to 10 s, to cover stalls. In a fault run, a node that was 3 s fast then had a true stray called conforming three times. A false alarm is the lesser harm, so in a stall this bug is still open. See `index.TestAFastClockKeepsNoReplacedPlanInForce` and `index.TestKnownIssueAReportJustBeforeAChangeInAStallIsCalledAstray`.

@@ -121,3 +121,12 @@ func TestAGroundThatWasHeldUpSilencesNoAlarm(t *testing.T) {
 		require.NotEmpty(t, p.Hazards(p.overtakenGround(while).ID))
 	}
 }
+
+func TestAFastClockKeepsNoReplacedPlanInForce(t *testing.T) {
+	for sent, want := range map[int64]Course{second / 2: inPlan, 3 * second: offPlan} {
+		p := newPool(t)
+		f := p.fly("a", flight("f", pad(-minute, hour)))
+		p.must(Done, "a", flight("f", disc(3000, 1000, 30, 0, hour)).over(f).with(func(c *Commit) { c.Sent = t0 + sent }))
+		require.Equal(t, want, p.reportOf(f, 1000, 1000, 50, second/4).Course)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	MaxReportAge = 60 * second
 	// parkedStand is less than the 5 s for which a drone is asked to go on saying `ground`, so one of those reports is logged.
 	parkedStand = 4 * second
+	// usualTrail is the most that the present trails by while the log moves.
+	usualTrail = second
 	// flownVolumes and flownVertices bound what a flight keeps of its replaced plans.
 	flownVolumes, flownVertices = 128, 2048
 )
@@ -81,13 +83,17 @@ func (ps Places) mayStrayAfter(dated int64) bool {
 // It is for the moment at which e's plan is replaced. If there is too much, the rest counts as outside the plan.
 //
 // The present trails, so a report that was made just before the change may be dated after it. So the plan holds until the change was sent.
+// But a node whose clock is fast would excuse a drone that has strayed since, so a time that is too far ahead is ignored.
 func (s *state) flownBefore(e *Entry, sent int64) *sketch {
 	volumes := e.Plan.Volumes()
 	if e.flown != nil {
 		volumes = append(volumes, e.flown.Volumes()...)
 	}
 	var kept []geo.Volume
-	from, to, vertices := s.soonestPossible()-MaxReportAge-ClockLead, min(max(s.present(), sent), s.present()+MaxForesight), 0
+	from, to, vertices := s.soonestPossible()-MaxReportAge-ClockLead, s.present(), 0
+	if sent <= to+usualTrail {
+		to = max(to, sent)
+	}
 	for _, v := range volumes {
 		if v.End <= from || v.Start >= to {
 			continue
