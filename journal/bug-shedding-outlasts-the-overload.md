@@ -14,9 +14,10 @@
 | Compare the pace of the last 100 ms with that of the last seconds (not built) | A full line holds all of a client's connections, so arrivals fall just when refusals are needed |
 | Spare any short line (not built) | A short line of costly requests is still an overload |
 | Judge each waiter by those behind it | 8 refusals in one run of two. Requests come in clumps, so young waiters were refused while older ones stayed |
-| Judge by the oldest waiter | Chosen |
+| Judge by the oldest waiter | `TestRefusalsStayQuickThroughAPauseInAnOverload` failed 16 runs of 100. Those who were spared in a pause were refused after it, at 376 ms |
+| The same, and who is spared once stays so | Chosen |
 
-Five pairs of runs had that pause, and ended their overload as a minute turned, on a busy machine. The old rule refused 132, 94, 12, 0 and 26 later plans, and the new one none.
+Five pairs of runs had that pause, and ended their overload as a minute turned, on a busy machine. The old rule refused 132, 94, 12, 0 and 26 later plans, and judging by the oldest waiter refused none.
 
 **Cost.** An overload that falls to under a quarter, and is still one, has waits of up to 2 s for some seconds before its refusals are quick again.
 

@@ -95,8 +95,8 @@ func (l *line) sheds(now time.Time) bool { return now.Sub(l.shedAt) < standsAfte
 type waiter struct {
 	arrival
 	until time.Time
-	// stood is set if the line stood as it joined.
-	stood bool
+	// stood is set if the line stood as it joined, and spared once it has been let wait past shortPatience.
+	stood, spared bool
 	// answer receives nil with a slot, or else the refusal.
 	answer chan error
 }
@@ -237,12 +237,16 @@ func (l *line) hurries(w *waiter, now time.Time) bool {
 //
 // A line still stands when an overload has passed, and any hiccup would then refuse a light load.
 // So nobody is hurried from the first waiter on behind whom the load has eased.
+// They keep their places if it returns, since their refusals would no longer be quick.
 func (l *line) refuseLate(now time.Time, refusal error) {
 	for class, waiters := range l.waiters {
 		pressed := Class(class) != Urgent
 		l.waiters[class] = slices.DeleteFunc(waiters, func(w *waiter) bool {
 			pressed = pressed && !l.eased(w.arrival, now)
-			late := !now.Before(w.until) || pressed && l.hurries(w, now)
+			late := !now.Before(w.until)
+			if !w.spared && l.hurries(w, now) {
+				late, w.spared = late || pressed, !pressed
+			}
 			if late {
 				w.answer <- refusal
 			}
