@@ -313,33 +313,46 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 }
 
 // exchange makes one attempt. Its status is 0 if no whole answer came.
+//
+// A slow node may take seconds to say that it needs a basis. If that used up the attempt's time, the basis would be
+// old by the next attempt, and none would ever finish. So the time starts afresh, once.
 func (c *Client) exchange(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
-	defer cancel()
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	if request.Method != http.MethodPost || request.Path != "/v1/credentials" { // A repeat issues another, so that waits out a pause.
 		defer c.leaveIfFrozen(ctx, at, leave)()
 	}
-	return c.ask(ctx, at, request, body, out)
+	first, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	defer cancel()
+	if status, again, err := c.askOnce(first, at, request, body, out); !again {
+		return status, err
+	}
+	rest, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	defer cancel()
+	return c.ask(rest, at, request, body, out)
 }
 
 // ask sends a request to one node, and again for as long as the node says that it needs a newer basis.
 func (c *Client) ask(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
 	for {
-		response, err := c.open(ctx, at, request, bytes.NewReader(body)) //nolint:bodyclose // readAnswer closes it.
-		if err != nil {
-			return 0, err
-		}
-		at.learnLoad(response.Header)
-		if response.StatusCode == http.StatusTooEarly && request.tries != nil {
-			c.basis.refused(request.tries.stated)
-		}
-		learnt := c.basis.learn(response.Header)
-		if status, err := readAnswer(response, out); status != http.StatusTooEarly || !learnt {
+		if status, again, err := c.askOnce(ctx, at, request, body, out); !again {
 			return status, err
 		}
 	}
+}
+
+func (c *Client) askOnce(ctx context.Context, at *node, request Request, body []byte, out any) (status int, again bool, err error) {
+	response, err := c.open(ctx, at, request, bytes.NewReader(body)) //nolint:bodyclose // readAnswer closes it.
+	if err != nil {
+		return 0, false, err
+	}
+	at.learnLoad(response.Header)
+	if response.StatusCode == http.StatusTooEarly && request.tries != nil {
+		c.basis.refused(request.tries.stated)
+	}
+	learnt := c.basis.learn(response.Header)
+	status, err = readAnswer(response, out)
+	return status, status == http.StatusTooEarly && learnt, err
 }
 
 func readAnswer(response *http.Response, out any) (int, error) {

@@ -65,6 +65,19 @@ class Freezing:
 
 
 class Timing(unittest.TestCase):
+    def test_fetching_a_basis_takes_none_of_a_trys_time(self) -> None:
+        async def slowly(request: httpx.Request) -> httpx.Response:
+            await asyncio.sleep(4)
+            status = 425 if request.headers["Airpact-Basis"] == "0" else 200
+            return httpx.Response(status, headers={"Airpact-Basis": "7"}, json={})
+
+        async def call() -> None:
+            transport = httpx.MockTransport(slowly)
+            async with AsyncClient("https://a.invalid", "token", transport=transport, retry_for_s=0) as sky:
+                self.assertEqual(await sky.request("POST", "/v1/flights/f/end"), {})
+
+        simulate(call())
+
     def test_a_frozen_node_is_left_within_a_second(self) -> None:
         async def calls(at: float) -> None:
             async with Freezing(at, 0.03, 4).client as sky:

@@ -198,7 +198,9 @@ export class Caller {
     const connection = new AbortController(), untie = tie(tries.call.signal, connection);
     node.calls++;
     try {
-      return await this.nodes.within(attemptMs, connection, node, this.#ask(tries, node, connection), isLasting(tries.call));
+      // A slow node may take seconds to say that it needs a basis, so the time then starts afresh, once.
+      const timed = <T>(work: Promise<T>) => this.nodes.within(attemptMs, connection, node, work, isLasting(tries.call));
+      return (await timed(this.#askOnce(tries, node, connection))) ?? (await timed(this.#ask(tries, node, connection)));
     } finally {
       node.calls--;
       untie();
@@ -206,16 +208,21 @@ export class Caller {
   }
 
   /** Asks one node, and again for as long as it needs a newer basis. */
-  async #ask({ call, writes, headers, body }: Tries, node: Node, connection: AbortController): Promise<Answer> {
-    const url = new URL(node.url + call.path);
-    for (const [name, value] of Object.entries(call.params ?? {})) url.searchParams.set(name, value);
+  async #ask(tries: Tries, node: Node, connection: AbortController): Promise<Answer> {
     for (;;) {
-      const basis = this.#basis.get();
-      if (writes) headers.set("Airpact-Basis", String(basis));
-      const response = await this.fetch(url, { method: call.method, headers, body, signal: connection.signal, redirect: "manual" });
-      const text = call.streams && response.ok ? "" : await response.text();
-      node.note(response);
-      if (!this.#basis.learn(response, basis) || response.status !== needsBasis) return { response, text, node, connection };
+      const answer = await this.#askOnce(tries, node, connection);
+      if (answer) return answer;
     }
+  }
+
+  /** Gives nothing if the node has given a newer basis to ask with. */
+  async #askOnce({ call, writes, headers, body }: Tries, node: Node, connection: AbortController): Promise<Answer | undefined> {
+    const url = new URL(node.url + call.path), basis = this.#basis.get();
+    for (const [name, value] of Object.entries(call.params ?? {})) url.searchParams.set(name, value);
+    if (writes) headers.set("Airpact-Basis", String(basis));
+    const response = await this.fetch(url, { method: call.method, headers, body, signal: connection.signal, redirect: "manual" });
+    const text = call.streams && response.ok ? "" : await response.text();
+    node.note(response);
+    return this.#basis.learn(response, basis) && response.status === needsBasis ? undefined : { response, text, node, connection };
   }
 }

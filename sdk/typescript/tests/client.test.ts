@@ -44,6 +44,15 @@ function freezing(afterMs: number, roundTripMs: number, workMs: number) {
   return { sky: new Client(["https://a.invalid", "https://b.invalid", "https://c.invalid"], "token", { fetch: send }), paths };
 }
 
+await test("fetching a basis takes none of a try's time", async () => {
+  const slowly: typeof fetch = async (_, init) => {
+    await wait(4000, init?.signal);
+    const status = new Headers(init?.headers).get("Airpact-Basis") === "0" ? 425 : 200;
+    return new Response("{}", { status, headers: { "Airpact-Basis": "7" } });
+  };
+  await assert.doesNotReject(simulate(new Client("https://a.invalid", "token", { fetch: slowly, retryForMs: 0 }).end("f")));
+});
+
 await test("a frozen node is left within a second", async () => {
   for (let afterMs = 0; afterMs < 2000; afterMs += 70) {
     const { sky } = freezing(afterMs, 30, 4000), end = () => sky.end("f");

@@ -186,25 +186,32 @@ class Caller:
             pause = min(2 * pause, LONGEST_PAUSE_S)
 
     async def _attempt(self, tries: _Tries, node: Node) -> httpx.Response:
-        """Asks one node, and again for as long as it needs a newer basis."""
-        call = tries.call
+        """Asks one node, and again for as long as it needs a newer basis. That starts its time afresh, once."""
         node.calls += 1
         try:
-            async with self.nodes.patience(node, ATTEMPT_S, call.is_lasting):
+            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting):
+                if answer := await self._ask(tries, node):
+                    return answer
+            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting):
                 while True:
-                    tries.headers["Authorization"] = self._authorization()
-                    if call.writes:
-                        tries.headers["Airpact-Basis"] = str(self._basis.get())
-                    url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
-                    request = self._http.build_request(call.method, url, headers=tries.headers, content=tries.content)
-                    answer = await self._http.send(request, stream=call.streams)
-                    if not answer.is_success:
-                        await answer.aread()
-                    node.note(answer)
-                    if not self._basis.learn(answer) or answer.status_code != NEEDS_BASIS:
+                    if answer := await self._ask(tries, node):
                         return answer
         finally:
             node.calls -= 1
+
+    async def _ask(self, tries: _Tries, node: Node) -> httpx.Response | None:
+        """Returns None if the node has given a newer basis to ask with."""
+        call = tries.call
+        tries.headers["Authorization"] = self._authorization()
+        if call.writes:
+            tries.headers["Airpact-Basis"] = str(self._basis.get())
+        url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
+        request = self._http.build_request(call.method, url, headers=tries.headers, content=tries.content)
+        answer = await self._http.send(request, stream=call.streams)
+        if not answer.is_success:
+            await answer.aread()
+        node.note(answer)
+        return None if self._basis.learn(answer) and answer.status_code == NEEDS_BASIS else answer
 
     def _authorization(self) -> str:
         try:
