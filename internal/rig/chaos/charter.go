@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,7 @@ func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 		c.must(err)
 		return
 	}
+	c.noteChange(provider, amend)
 	if amend {
 		c.journal.fault("amend the charter, signed by %v", signers)
 		err = c.amend(ctx, m, signers)
@@ -45,6 +47,23 @@ func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 	if err != nil {
 		c.journal.say("  it may not have been made: %v", err)
 	}
+}
+
+// noteChange remembers a change of the charter that a fork may undo.
+func (c *cluster) noteChange(provider string, amendment bool) {
+	switch {
+	case c.endLie == nil:
+	case amendment:
+		c.forkedChanges = append(c.forkedChanges, "made again: amendment ")
+	default:
+		c.forkedChanges = append(c.forkedChanges, "made again: an update of the key or nodes of "+provider+":")
+	}
+}
+
+// mayHaveDropped reports whether a change that was tried during a lie explains a charter alarm.
+func (c *cluster) mayHaveDropped(message string) bool {
+	unnamed := strings.Contains(message, "later ones hide whether it was")
+	return slices.ContainsFunc(c.forkedChanges, func(change string) bool { return unnamed || strings.Contains(message, change) })
 }
 
 func (c *cluster) amend(ctx context.Context, proposer *pool.Member, signers []string) error {

@@ -57,6 +57,8 @@ type cluster struct {
 	beforeLie func() // ends the traffic that cannot be judged beside a liar
 	twin      *twin
 	endLie    func()
+	// forkedChanges has the changes of the charter that were tried during a lie, as an alarm would name them.
+	forkedChanges []string
 }
 
 // rule is one fault's effect on the links.
@@ -363,7 +365,7 @@ func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter"
+			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter" && c.mayHaveDropped(alarm.Message)
 			liars := c.liar != "" && (alarm.Party == c.liar || followsFork)
 			if alarm.Kind != "disk" && alarm.Kind != "clock" && !liars {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)

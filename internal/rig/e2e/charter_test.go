@@ -112,6 +112,23 @@ func TestMajorityGovernsALivePool(t *testing.T) {
 	requireBlocks(t, file(t, newcomer, 5), clients["corvid"])
 }
 
+func TestARepeatedAmendmentSucceedsOnceItsNewcomerHasNewKeys(t *testing.T) {
+	p, _, dirs := startThree(t)
+	home := t.TempDir()
+	t.Cleanup(func() { forgetMarks(t, home) })
+	tessel := filepath.Join(home, "tessel")
+	airpact(t, "init", "provider", "--dir", tessel, "--id", "tessel", "--region", writeRegions(t, pool.Larkmoor()[3]), "--node", newPlace(t, "tessel-1"))
+	admission := signedAmendment(t, dirs, "--admit", filepath.Join(tessel, pool.CardFile))
+	airpact(t, "charter", "apply", "--dir", dirs[0], admission)
+	airpact(t, "charter", "export", "--dir", dirs[0], home)
+	airpact(t, "init", "join", "--dir", tessel, filepath.Join(home, node.FirstCharterFile), filepath.Join(home, node.CharterFile))
+	background(t, "node", "--dir", filepath.Join(tessel, "tessel-1"))
+	awaitStatus(t, operator(t, memberOf(t, tessel)), "the newcomer votes", votes)
+	airpact(t, "charter", "rotate-key", "--dir", tessel)
+	airpact(t, "charter", "rotate-key", "--dir", tessel, "tessel-1")
+	require.Contains(t, airpact(t, "charter", "apply", "--dir", filepath.Join(p.Dir, "halden"), admission), "is in force")
+}
+
 func TestProviderChangesItsKeysAndNodesAlone(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
