@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -203,7 +204,7 @@ func charterApplyCommand() *cobra.Command {
 		Short: "Apply an amendment, from one file or from copies signed apart",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	forfeit := cmd.Flags().Bool("forfeit", false, "remove providers that are down, even if no later answer can then be certified")
+	forfeit := cmd.Flags().Bool("forfeit", false, "remove providers even if no later answer can then be certified")
 	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
 		present, err := m.Charter(cmd.Context())
 		if err != nil {
@@ -228,11 +229,12 @@ func charterApplyCommand() *cobra.Command {
 				return err
 			}
 		}
-		apply := m.Amend
-		if *forfeit {
-			apply = m.Forfeit
+		var next *charter.Charter
+		if slices.ContainsFunc(present.Providers, func(p charter.Provider) bool { return merged.Charter.Provider(p.ID) == nil }) {
+			next, err = m.Remove(cmd.Context(), merged, *forfeit)
+		} else {
+			next, err = m.Amend(cmd.Context(), merged)
 		}
-		next, err := apply(cmd.Context(), merged)
 		if err != nil {
 			return err
 		}

@@ -83,11 +83,6 @@ func (m *Member) Amend(ctx context.Context, a *charter.Amendment) (*charter.Char
 	return m.amend(ctx, a, "")
 }
 
-// Forfeit is Amend for a removal that may end the tier certified.
-func (m *Member) Forfeit(ctx context.Context, a *charter.Amendment) (*charter.Charter, error) {
-	return m.amend(ctx, a, "?forfeit=true")
-}
-
 func (m *Member) amend(ctx context.Context, a *charter.Amendment, query string) (*charter.Charter, error) {
 	return m.change(ctx, "/v1/charter/amendments"+query, a, func(c *charter.Charter) bool {
 		return c.Amendments == a.Charter.Amendments && len(Changes(c, a.Charter)) == 0 && m.admitted(c, a.Charter)

@@ -34,7 +34,7 @@ func TestANodeCatchesUpAfterEveryOtherKeyHasChanged(t *testing.T) {
 				airpact(t, "charter", "rotate-key", "--dir", filepath.Dir(n.Dir), n.Name)
 				file(t, clients[n.Provider], len(dirs))
 			}
-			amend(t, dirs[:3], "--remove", p.Nodes[3].Provider)
+			airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", signedAmendment(t, dirs[:3], "--remove", p.Nodes[3].Provider))
 			p.Nodes[3].Kill()
 			var last *client.Flight
 			for i := range 300 { // enough to compact the log

@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -26,8 +27,11 @@ func (c *Call) checkTier(ctx context.Context, present, next *charter.Charter) er
 		return err
 	}
 	before := c.server.config.IndexLog.Status()
-	if before.ForfeitedAt != 0 || !needsLeavers(before.Certifiers, present, next) {
+	if before.ForfeitedAt != 0 {
 		return nil
+	}
+	if !needsLeavers(before.Certifiers, present, next) {
+		return checkCertifiers(before, present, next)
 	}
 	ctx, cancel := context.WithTimeout(ctx, certifiesWithin)
 	defer cancel()
@@ -36,6 +40,31 @@ func (c *Call) checkTier(ctx context.Context, present, next *charter.Charter) er
 	}
 	return undecided("too few providers run to certify this removal, so no later answer would be certified until the pool founds a successor: " +
 		"bring back those that are down, or accept that with 'airpact charter apply --forfeit'")
+}
+
+// checkCertifiers is for five providers of which one is down, and the other four certify. If they remove one of
+// those four, only the four that stay can certify that its seat is dropped, and the absent one may never return.
+// So a provider that votes is removed only if enough of the others do.
+func checkCertifiers(status replica.Status, present, next *charter.Charter) error {
+	var down []string
+	staying, leaver := 0, ""
+	for _, seat := range status.Peers {
+		votes, stays := seat.Votes || seat.Agrees, next.Provider(seat.Party) != nil
+		switch {
+		case present.Provider(seat.Party) == nil || !slices.Contains(status.Certifiers, seat.Party):
+		case votes && stays:
+			staying++
+		case votes:
+			leaver = seat.Party
+		case stays:
+			down = append(down, seat.Party)
+		}
+	}
+	if leaver == "" || len(down) == 0 || staying >= replica.Certifying(len(status.Certifiers)) {
+		return nil
+	}
+	return undecided("without %s too few providers would run to certify: first bring back or remove %s, or accept that with 'airpact charter apply --forfeit'",
+		leaver, strings.Join(down, ", "))
 }
 
 // needsLeavers reports whether an amendment leaves too few of the certifiers for them to certify it alone.

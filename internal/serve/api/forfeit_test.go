@@ -1,22 +1,26 @@
 package api
 
 import (
+	"context"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-func TestWhichRemovalsThePoolMustFirstBeAbleToCertify(t *testing.T) {
-	of := func(ids string) *charter.Charter {
-		c := &charter.Charter{}
-		for _, id := range ids {
-			c.Providers = append(c.Providers, charter.Provider{ID: string(id)})
-		}
-		return c
+func charterOfLetters(ids string) *charter.Charter {
+	c := &charter.Charter{}
+	for _, id := range ids {
+		c.Providers = append(c.Providers, charter.Provider{ID: string(id)})
 	}
+	return c
+}
+
+func TestWhichRemovalsThePoolMustFirstBeAbleToCertify(t *testing.T) {
 	for name, c := range map[string]struct {
 		certifiers, present, next string
 		needs                     bool
@@ -31,6 +35,42 @@ func TestWhichRemovalsThePoolMustFirstBeAbleToCertify(t *testing.T) {
 		"an amendment that removes nobody":   {"abc", "abc", "abc", false},
 		"one that follows a removal at once": {"abc", "ab", "ab", false},
 	} {
-		require.Equal(t, c.needs, needsLeavers(strings.Split(c.certifiers, ""), of(c.present), of(c.next)), name)
+		require.Equal(t, c.needs, needsLeavers(strings.Split(c.certifiers, ""), charterOfLetters(c.present), charterOfLetters(c.next)), name)
+	}
+}
+
+// stillLog certifies nothing new.
+type stillLog struct {
+	Log
+	status replica.Status
+}
+
+func (l stillLog) Status() replica.Status { return l.status }
+
+func TestWhichRemovalsAreRefusedWhileProvidersAreDown(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, c := range map[string]struct {
+		present, down, next, forfeit string
+		forfeitedAt                  uint64
+		refused                      bool
+	}{
+		"the absent one of three":        {present: "abc", down: "c", next: "ab", refused: true},
+		"in a pool that has forfeited":   {present: "abc", down: "c", next: "ab", forfeitedAt: 7},
+		"the absent one of five":         {present: "abcde", down: "e", next: "abcd"},
+		"one of two absent ones of five": {present: "abcde", down: "de", next: "abcd"},
+		"one of five that all run":       {present: "abcde", next: "abce"},
+		"a running one of five":          {present: "abcde", down: "e", next: "abce", refused: true},
+		"a running one, if asked":        {present: "abcde", down: "e", next: "abce", forfeit: "true"},
+		"a running one of six":           {present: "abcdef", down: "e", next: "abcef"},
+		"nobody":                         {present: "abcde", down: "de", next: "abcde"},
+	} {
+		status := replica.Status{Certifiers: strings.Split(c.present, ""), ForfeitedAt: c.forfeitedAt}
+		for _, id := range status.Certifiers {
+			status.Peers = append(status.Peers, replica.Peer{Party: id, Node: id + "-1", Votes: !strings.Contains(c.down, id)})
+		}
+		call := &Call{Query: url.Values{"forfeit": {c.forfeit}}, server: &Server{config: Config{IndexLog: stillLog{status: status}}}}
+		err := call.checkTier(ended, charterOfLetters(c.present), charterOfLetters(c.next))
+		require.Equal(t, c.refused, err != nil, "%s: %v", name, err)
 	}
 }

@@ -911,7 +911,7 @@ paths:
     post:
       operationId: amendCharter
       summary: Submit an amendment that a majority of providers have signed (the provider's credential)
-      description: A removal that too few providers run to certify gets 503, unless `forfeit` is true. No later answer is then certified.
+      description: A removal that too few providers run to certify gets 503, unless `forfeit` is true. Later answers may then never be certified.
       parameters: [{name: forfeit, in: query, schema: {type: boolean}}, $ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/key", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       requestBody: {$ref: "#/components/requestBodies/SignedChange"}
       responses:
