@@ -1,6 +1,7 @@
 package timeline_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -88,6 +89,38 @@ func TestAFlagThatCameAndWentDuringAnOutageIsShown(t *testing.T) {
 		require.Equal(w, want, events)
 		require.WithinDuration(w, raised, steps[3].At, time.Second)
 	})
+}
+
+// eventsAfterABriefLag returns the events of a flight whose provider's only node applies an emergency and its end at once.
+func (w world) eventsAfterABriefLag(emergenciesElsewhere int) []string {
+	a, rival := w.Node("alpha-1"), w.Node("charlie-1")
+	w.launch(a, w.plan(0, time.Hour, inAlpha))
+	w.wait(10 * time.Second)
+	a.Kill()
+	for i := range emergenciesElsewhere {
+		id := fmt.Sprint("elsewhere", i)
+		w.file(rival, emergency, id, w.outranking(0, inBravo))
+		w.cancel(rival, emergency, id)
+	}
+	w.file(rival, emergency, "e", w.outranking(0, inAlpha))
+	w.wait(300 * time.Millisecond)
+	w.cancel(rival, emergency, "e")
+	a.Restart(w.T)
+	w.wait(5 * time.Second)
+	_, events := w.timeline(a)
+	return events
+}
+
+func TestAFlagThatCameAndWentDuringABriefLagIsShown(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		require.Equal(w, []string{"filed", "activated", "flagged"}, w.eventsAfterABriefLag(0))
+	})
+}
+
+func TestKnownIssueABriefFlagInABurstLeavesNoStep(t *testing.T) {
+	var events []string
+	inPool(t, options{}, func(w world) { events = w.eventsAfterABriefLag(25) })
+	known.Issue(t, len(events) > 2, "the timeline has only %v, and no sign of the flag", events)
 }
 
 func TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown(t *testing.T) {

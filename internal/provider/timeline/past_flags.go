@@ -4,7 +4,8 @@ package timeline
 //
 // The tracker looks only at the sky as it now is. A restriction that came and went while all the provider's nodes
 // were away would so be in no timeline. A node that applies a new or moved entry late therefore looks for the flights under
-// it at once, in the ordered step. That look is brief, and a node that keeps up never takes it.
+// it at once, in the ordered step. That look is brief. A node that seems to keep up may yet lag by more than a flag
+// lasts, so it looks too. But it takes only so many looks a second, or an import or a swarm would hold up the log.
 
 import (
 	"slices"
@@ -18,15 +19,33 @@ import (
 // A look may cost pastLook, or pastHazardLook for a hazard, since a swarm has thousands.
 const pastLook, pastHazardLook = 2 * time.Millisecond, 200 * time.Microsecond
 
+// promptLooks is how many looks a node that keeps up takes in a second, for each kind of cause.
+const promptLooks = 16
+
 // pastFlags holds the flags that were noted so, while their causes stand. Only the ordered step uses it.
 type pastFlags struct {
 	// byCause has their flights.
 	byCause map[index.ID][]index.ID
 	// hazards counts those of them that are hazards, by flight.
 	hazards map[index.ID]int
+	// looks counts the prompt looks at changes that are dated in the second lookedIn.
+	looks    map[index.Kind]int
+	lookedIn int64
 }
 
-func newPastFlags() pastFlags { return pastFlags{map[index.ID][]index.ID{}, map[index.ID]int{}} }
+func newPastFlags() pastFlags {
+	return pastFlags{byCause: map[index.ID][]index.ID{}, hazards: map[index.ID]int{}, looks: map[index.Kind]int{}}
+}
+
+// takePromptLook reports whether a look is left for a change of some date.
+func (p *pastFlags) takePromptLook(kind index.Kind, at int64) bool {
+	if at/second != p.lookedIn {
+		p.lookedIn = at / second
+		clear(p.looks)
+	}
+	p.looks[kind]++
+	return p.looks[kind] <= promptLooks
+}
 
 // mayChangeFlags reports whether a change brings or moves an entry that can flag a flight.
 func mayChangeFlags(c index.Change) bool {
@@ -97,7 +116,7 @@ func (s *Steps) liftPastFlags(cause *index.Entry, cursor uint64) {
 }
 
 // forget drops a flight's flag, if it is held.
-func (p pastFlags) forget(cause *index.Entry, flight index.ID) {
+func (p *pastFlags) forget(cause *index.Entry, flight index.ID) {
 	flights := p.byCause[cause.ID]
 	i := slices.Index(flights, flight)
 	if i < 0 {

@@ -163,7 +163,8 @@ func (s *Steps) Changed(c index.Change) {
 	switch {
 	case c.New == nil:
 		s.liftPastFlags(c.Old, c.Cursor)
-	case mayChangeFlags(c) && s.now() > max(at, atLatest)+foundLate:
+	case !mayChangeFlags(c):
+	case s.now() > max(at, atLatest)+foundLate || s.past.takePromptLook(e.Kind, at):
 		s.notePastFlags(c.Old, e)
 	}
 }
