@@ -6,10 +6,10 @@
 
 **Cause.** A node looked for flags in the ordered step only if the change was over 2 s old. But any lag that is longer than the flag hides it from the tracker.
 
-**Fix.** A node looks however prompt it is, for the first 16 changes a second of each kind of cause.
+**Fix.** A node looks however prompt it is, for the first 16 changes a second to restrictions, and as many to flights. Hazards were tried too, but the look and the tracker then chose different ones of a swarm, and a timeline showed 11 where it promises eight.
 
-**What remains.** A brief flag beyond those 16 can still be missed. With no bound, an import of 10,000 zones could hold up the log for 20 s at every node. Looking outside the ordered step needs the sky as it was, which the index does not keep.
+**What remains.** A brief flag beyond those 16, or of a hazard, can still be missed. With no bound, an import of 10,000 zones could hold up the log for 20 s at every node. Looking outside the ordered step needs the sky as it was, which the index does not keep.
 
-**Cost.** A restriction, a hazard, or a priority or shared flight costs each node a search in the ordered step. By their limits, those come to at most 67 ms a second. An ordinary flight costs nothing more.
+**Cost.** A restriction, or a priority or shared flight costs each node a search in the ordered step. By their limits, those come to at most 64 ms a second. An ordinary flight or a report costs nothing more.
 
 **Test.** `TestAFlagThatCameAndWentDuringABriefLagIsShown`, and `TestKnownIssueABriefFlagInABurstLeavesNoStep` for the rest.

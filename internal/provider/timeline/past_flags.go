@@ -37,8 +37,12 @@ func newPastFlags() pastFlags {
 	return pastFlags{byCause: map[index.ID][]index.ID{}, hazards: map[index.ID]int{}, looks: map[index.Kind]int{}}
 }
 
-// takePromptLook reports whether a look is left for a change of some date.
+// takePromptLook reports whether a look is left for a change of some date. Hazards are left to the
+// tracker: it may choose other maxHazardSteps of a swarm, and a timeline would show both choices.
 func (p *pastFlags) takePromptLook(kind index.Kind, at int64) bool {
+	if kind == index.Hazard {
+		return false
+	}
 	if at/second != p.lookedIn {
 		p.lookedIn = at / second
 		clear(p.looks)
