@@ -548,6 +548,7 @@ func aSearchNamesOtherPages(d *desk) {
 	}
 	require.NoError(d.t, filing.Wait())
 	d.sees("#flight-pages", "Next")
+	d.sees("#unfollowed", "past the first page may have no dots")
 	d.set("find", "parcel-200")
 	d.sees("#flight-list", "None on this page, but there may be some on another")
 	d.pressIn("#flight-pages", "Next")

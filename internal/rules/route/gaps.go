@@ -3,6 +3,8 @@
 package route
 
 import (
+	"math"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route/mission"
@@ -17,6 +19,8 @@ type Gaps struct {
 	LevelGround bool `json:"level_ground"`
 	// TooLow says that the height for waypoints with none of their own puts some on the ground, or beneath it.
 	TooLow bool `json:"too_low"`
+	// OwnTooLow says that a line's own heights put a waypoint beneath the ground, or leave none above it.
+	OwnTooLow bool `json:"own_too_low"`
 }
 
 // isTooLow reports whether a waypoint that was given a cruising height is surely not above the ground.
@@ -27,6 +31,18 @@ func (f *flight) isTooLow(p place, heightM float64) bool {
 	}
 	ground, lacking := f.site.Level(client.AboveGround, &geo.Volume{Center: p.at})
 	return lacking == "" && p.altitude.high <= ground.LowM
+}
+
+// mostAboveGroundM returns the most that a place can be above the ground, which has no bound if the ground is unknown.
+func (f *flight) mostAboveGroundM(p place) float64 {
+	if p.follows == mission.Ground {
+		return p.height.high
+	}
+	ground, lacking := f.site.Level(client.AboveGround, &geo.Volume{Center: p.at})
+	if lacking != "" {
+		return math.Inf(1)
+	}
+	return p.altitude.high - (ground.LowM - ground.ErrorM)
 }
 
 // isHome reports whether a place is the very one from which the aircraft took off.

@@ -18,13 +18,22 @@ func (f *flight) flyLine() {
 	}
 	f.now, f.flying = f.lineStart(f.placeOf(&items[0])), true
 	f.gaps.StartsAloft, f.gaps.EndsAloft = !f.request.TakesOff, !f.request.Lands
+	var ownM []float64
 	for k := range items {
-		f.goTo(f.placeOf(&items[k]))
+		to := f.placeOf(&items[k])
+		if items[k].Reference != mission.NotGiven {
+			ownM = append(ownM, f.mostAboveGroundM(to))
+		}
+		f.goTo(to)
 		f.arrive(&items[k])
 		if len(stops) > 0 && stops[0].Waypoint == k {
 			f.stop(&items[k], stops[0])
 			stops = stops[1:]
 		}
+	}
+	if len(ownM) > 0 { // A line may touch the ground, as a recorded one does at its pads.
+		neverRises := len(ownM) == len(items) && slices.Max(ownM) <= 0
+		f.gaps.OwnTooLow = neverRises || slices.Min(ownM) < -homeOffGroundM
 	}
 	if f.request.Lands {
 		f.landLine()

@@ -31,6 +31,8 @@ export interface Plan {
   departMs: number;
   /** What it does not hold of the way from the ground and back. */
   lacks?: string;
+  /** Only a route has this. */
+  ends?: Ends;
 }
 
 /** Names the boxes that must be filled in before a plan can be checked. */
@@ -50,8 +52,8 @@ export const titleOf = (name: string) => labelOf(name)?.firstChild?.textContent?
 
 export const numberIn = (name: string) => field(form, name).valueAsNumber || 0;
 
-/** A flight that may be in the air already cannot be put off. */
-export const underWay = ({ flight }: Original) => flight.state !== "accepted" && startOf(flight.volumes) <= now();
+/** A flight that may be in the air already cannot be put off. One that is off nominal may be, even before its plan opens. */
+export const underWay = ({ flight }: Original) => (flight.state === "activated" ? startOf(flight.volumes) <= now() : flight.state !== "accepted");
 
 /** Only a level plan on the ground can be moved up or down whole. Any other would leave its climb, or its drone, outside. */
 const canRaise = (original: Original) => !underWay(original) && isLevel(original.shown);
@@ -62,7 +64,9 @@ const canRaise = (original: Original) => !underWay(original) && isLevel(original
  */
 export function leavesDrone(startMs: number, original?: Original): Refusal | undefined {
   if (!original || !underWay(original)) return undefined;
-  if (startMs > now()) return new Refusal(400, "This flight is under way, so its new plan must have begun too.");
+  // A drone that left early may keep its plan, and take a new note or priority.
+  const keepsStart = !hasRoute() && numberIn("delay") === 0;
+  if (startMs > now() && !keepsStart) return new Refusal(400, "This flight is under way, so its new plan must have begun too.");
   // A value that was typed before the flight got under way stays in sight.
   const lapsed = hasRoute() ? undefined : ["delay", "raise"].find((name) => numberIn(name) !== 0);
   return lapsed ? new Refusal(400, "must be emptied, since this flight is now under way", lapsed) : undefined;
@@ -165,9 +169,9 @@ async function routePlan(priority: number, original?: Original): Promise<Plan> {
   try {
     const { volumes } = await call<{ volumes: Volume[] }>("POST", `/v1/route?${bySeaLevel}`, { route });
     const gaps = await call<Gaps>("POST", "/console/gaps", { route });
-    if (gaps.too_low) throw new Refusal(400, "puts the route on the ground, or beneath it", "altitude_m");
+    if (gaps.too_low || gaps.own_too_low) throw new Refusal(400, "puts the route on the ground, or beneath it", gaps.too_low ? "altitude_m" : "file");
     if (gaps.level_ground && !route.landing_elevation_m) needs.push("ground_elevation_m");
-    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs, lacks: lackOf(gaps, original) };
+    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs, lacks: lackOf(gaps, original), ends: gaps };
   } catch (error) {
     const named = error instanceof Refusal && error.field === "route" ? [...error.message.matchAll(/set (\w+) \(/g)] : [];
     if (named.length === 0 && !(needs.length > 0 && error instanceof Refusal && error.message.includes("set above"))) throw error;
@@ -184,7 +188,7 @@ function movedPlan(original: Original, priority: number): Plan {
   const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
   const departMs = startOf(flight.volumes) + delayMs;
-  const lacks = raiseM === 0 && !original.raised ? lackOf(endsOf(shown), original) : "no climb or descent for its new height";
+  const lacks = raiseM === 0 && !original.raised ? lackOf(endsOf(flight, shown), original) : "no climb or descent for its new height";
   return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks };
 }
 

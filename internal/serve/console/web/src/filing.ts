@@ -13,6 +13,7 @@ export interface Filing {
   detailsText?: string;
   departMs: number;
   startMs: number;
+  ends?: Plan["ends"];
   /** That of the flight which it changes. */
   token?: string;
   /** What its sender was warned of. */

@@ -5,7 +5,7 @@ import { loadSelected, select, showFlight } from "./card";
 import { button, byId, field, make, update } from "./dom";
 import { plural, startOf } from "./format";
 import { nameOf, pool, providerLabel } from "./pool";
-import { droneOf, follow } from "./positions";
+import { droneOf, follow, followLive } from "./positions";
 import { learnNotes, listRow, noteLine, summary, warnings } from "./rows";
 import type { Custody, Flight, Troubles } from "./types";
 
@@ -46,8 +46,9 @@ async function loadList(): Promise<void> {
     const found = flights.filter((f) => `${f.id} ${f.details?.note ?? ""}`.toLowerCase().includes(sought.toLowerCase()));
     found.sort((a, b) => startOf(a.volumes) - startOf(b.volumes));
     if (sought && !found.some((f) => f.id === sought)) found.unshift(...(await readFlight(sought).then((f) => (f.volumes ? [f] : []), () => [])));
-    const live = page || field(finder, "closed").checked ? (await call<{ flights: Flight[] }>("GET", `/v1/flights?live=true&limit=${pageSize}`)).flights : flights;
-    follow("live", live.map(droneOf));
+    const elsewhere = page || field(finder, "closed").checked;
+    const { flights: live, next: moreLive } = elsewhere ? await call<{ flights: Flight[]; next?: string }>("GET", `/v1/flights?live=true&limit=${pageSize}`) : { flights, next };
+    followLive(live.map(droneOf), moreLive !== undefined);
     follow("listed", found.map(droneOf));
     learnNotes([...live, ...flights, ...found]);
     const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, noteLine(f.id), summary(f.volumes), ...warnings(f)));

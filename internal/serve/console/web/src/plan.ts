@@ -11,7 +11,7 @@ import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
 import { fitPoints, fitVolumes, setMarks } from "./map";
 import { pool } from "./pool";
-import { isLevel } from "./profile";
+import { isLevel, rememberEnds } from "./profile";
 import { hasRoute, type Path, path, setPath, startRoute } from "./route";
 import { mayBeCut, wasRaised } from "./timeline";
 import { type Flight, isClosed } from "./types";
@@ -119,7 +119,7 @@ function file(plan: Plan, warnings: string[]): void {
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
   const flight = original?.flight;
   const detailsText = note === noteOf(flight) ? flight?.detailsText : withMember(flight?.detailsText, "note", note ? JSON.stringify(note) : undefined);
-  const sent = { id, request: plan.request, detailsText, departMs: plan.departMs, startMs: startOf(plan.shown), token: flight?.token, warnings };
+  const sent = { id, request: plan.request, detailsText, departMs: plan.departMs, startMs: startOf(plan.shown), ends: plan.ends, token: flight?.token, warnings };
   void send(sent, sendFirst);
 }
 
@@ -148,6 +148,7 @@ async function send(sent: Filing, attempt: typeof sendAgain): Promise<void> {
   setFiling(undefined);
   if (typeof outcome === "string") return edited(outcome);
   reset();
+  if (sent.ends) rememberEnds(outcome, sent.ends);
   resumeLive();
   showFlight(outcome);
 }

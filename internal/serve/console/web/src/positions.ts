@@ -25,10 +25,17 @@ const lists = new Map<List, Drone[]>();
 let positions = new Map<string, Position | undefined>();
 /** The height of the sea above the ellipsoid, for each place of about a kilometre. */
 const seaLevels = new Map<string, number>();
+let hasUnreadPages = false;
 
 export const droneOf = ({ id, state }: News): Drone => ({ path: flightPath(id), label: id, state });
 
 export const follow = (list: List, drones: Drone[]) => lists.set(list, drones);
+
+/** Takes the first page of live flights. A drone on a later one is not known, so the map must say that there are more. */
+export function followLive(drones: Drone[], hasMore: boolean): void {
+  follow("live", drones);
+  hasUnreadPages = hasMore;
+}
 
 const once = (drones: Drone[]) => [...new Map(drones.map((drone) => [drone.path, drone])).values()];
 
@@ -72,7 +79,11 @@ export function showDrones(): void {
     const position = positions.get(path);
     if (position && onShow(position)) markerOf(label, position).addTo(layer);
   }
-  update("unfollowed", live() && drones.length < all.length && `Only ${drones.length} of the ${all.length} listed flights in the air have dots. Open a flight to see its own.`);
+  const omissions = [
+    drones.length < all.length && `Only ${drones.length} of the ${all.length} listed flights in the air have dots.`,
+    hasUnreadPages && "Your flights past the first page may have no dots.",
+  ].filter(Boolean);
+  update("unfollowed", live() && omissions.length > 0 && `${omissions.join(" ")} Open a flight to see its own.`);
 }
 
 export function startPositions(): void {

@@ -1,6 +1,6 @@
-// What a flight's volumes show of its way up and down. A flight stores no route, so its shape is all there is to go by.
+// What a flight's volumes show of its way up and down. A flight stores no route, so only the tab that filed it has more than its shape to go by.
 
-import { type Gaps, sameOutline, type Volume } from "./types";
+import { type Flight, type Gaps, sameOutline, type Volume } from "./types";
 
 /** Sea level differs by less than this along a level plan. */
 const levelM = 3;
@@ -23,8 +23,21 @@ function startsWithClimb(volumes: Volume[]): boolean {
   return topM - foot.floor_m > Math.min(...volumes.map((v) => v.ceiling_m - v.floor_m)) + levelM;
 }
 
-/** A plan with one outline is an area and no route, and its heights are its operator's own. */
-export function endsOf(volumes: Volume[]): Ends {
+/** A delay keeps a plan's last outline, and a colleague's new route seldom does. */
+function endsKey({ reservation, volumes }: Flight): string {
+  const last = volumes.at(-1);
+  return `airpact-ends ${reservation} ${JSON.stringify(last?.circle ?? last?.polygon)}`;
+}
+
+/** A short route has the shape of an area, and a drop to a hover that of a descent. So the tab keeps what the route itself said. */
+export const rememberEnds = (flight: Flight, ends: Ends) => sessionStorage.setItem(endsKey(flight), JSON.stringify(ends));
+
+/** Unless more is remembered, a plan with one outline is an area and no route, and its heights are its operator's own. */
+export function endsOf(flight: Flight, volumes: Volume[]): Ends {
+  const filed: Partial<Ends> = JSON.parse(sessionStorage.getItem(endsKey(flight)) ?? "{}");
   const isRoute = volumes.some((v) => !sameOutline(v, volumes[0]!));
-  return { starts_aloft: isRoute && !startsWithClimb(volumes), ends_aloft: isRoute && !startsWithClimb([...volumes].reverse()) };
+  return {
+    starts_aloft: filed.starts_aloft || (isRoute && !startsWithClimb(volumes)),
+    ends_aloft: filed.ends_aloft || (isRoute && !startsWithClimb([...volumes].reverse())),
+  };
 }

@@ -152,6 +152,7 @@ export interface Gaps {
   ends_aloft: boolean;
   level_ground: boolean;
   too_low: boolean;
+  own_too_low: boolean;
 }
 
 /** Where a drone in the air is, as to a new route for it. */

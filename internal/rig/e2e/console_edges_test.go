@@ -1,0 +1,84 @@
+// These tests check the console at the edges of its rules: an early drone, a short route, a file's own heights, a long list and a small screen.
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
+)
+
+func TestConsoleHoldsAtItsEdges(t *testing.T) {
+	atDesks(t, anEarlyDroneIsUnderWay, aFilesOwnHeightsAreAboveTheGround, aDelayedShortRouteStaysAloft, aSmallPhoneTakesTheFirstTap)
+}
+
+func TestKnownIssueAnotherTabCallsADelayedShortRouteClear(t *testing.T) {
+	atDesks(t, aShortRouteIsDelayedInAnotherTab)
+}
+
+func anEarlyDroneIsUnderWay(d *desk) {
+	d.file(d.own, "early", over(38.60, departure))
+	require.NoError(d.t, errOf(d.own.Activate(patient(d.t), "early")))
+	report := client.Position{Point: client.LngLat{-97.2, 38.60}, AltitudeM: 871, Status: client.StatusAirborne}
+	require.NoError(d.t, errOf(d.own.ReportPosition(patient(d.t), "early", report)))
+	// It would become contingent in a minute, under a new token.
+	require.NoError(d.t, errOf(d.own.Declare(patient(d.t), "early", client.Declaration{State: client.StateContingent})))
+	d.change("early")
+	d.sees("#verdict", "Change this flight") // Its note and priority can still be changed.
+	require.Equal(d.t, true, d.run(`return $("[name=delay]").closest("label").hidden`))
+	d.typePoints("38.62")
+	d.fill(map[string]string{"altitude_m": "900", "above": "sea_level", "ends": "neither"})
+	d.press("Use the default margins")
+	d.sees("#verdict", "its new plan must have begun too")
+}
+
+func aFilesOwnHeightsAreAboveTheGround(d *desk) {
+	d.openLine("buried", `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
+		<coordinates>-97.2,38.72,460 -97.19,38.72,60 -97.18,38.72,460</coordinates></LineString></Placemark></kml>`)
+	d.sees("#verdict", "The file puts the route on the ground, or beneath it")
+}
+
+// fileShortRoute files a line that stays in the air, and is flown so soon that its plan is one volume, as an area's is.
+func (d *desk) fileShortRoute(id string) {
+	d.click("#tab-plan")
+	for _, longitude := range []string{"-97.2", "-97.198"} {
+		d.run(`$("#plan-lat").focus()`)
+		d.keys("38.80\t" + longitude + "\r")
+	}
+	d.fill(map[string]string{"flight": id, "depart": departure.Format(inputLayout), "speed_m_s": "20", "altitude_m": "900", "above": "sea_level", "ends": "neither"})
+	d.sees("#verdict", "Clear aloft only")
+	d.press("File this flight")
+	d.sees("#selected h3", id)
+}
+
+func (d *desk) verdictOnDelay(id string) any {
+	d.change(id)
+	d.set("delay", "60")
+	d.until(`(window.title = $("#verdict h3")?.innerText)?.startsWith("Clear")`)
+	return d.run("return window.title")
+}
+
+func aDelayedShortRouteStaysAloft(d *desk) {
+	d.fileShortRoute("short")
+	require.Equal(d.t, "Clear aloft only", d.verdictOnDelay("short"))
+}
+
+func aShortRouteIsDelayedInAnotherTab(d *desk) {
+	d.fileShortRoute("short")
+	d.run("sessionStorage.clear()")
+	d.visit("about:blank")
+	d.open(d.home.URL, d.credential.Token)
+	known.Issue(d.t, d.verdictOnDelay("short") != "Clear", "a delayed plan with no climb or descent is called Clear")
+}
+
+func aSmallPhoneTakesTheFirstTap(d *desk) {
+	d.onPhone(360, 480)
+	for _, tab := range []string{"pool", "plan", "flights"} {
+		d.run("document.activeElement.blur()")
+		d.click("#tab-" + tab)
+		d.until("document.body.dataset.tab === %q", tab)
+	}
+}
