@@ -51,10 +51,8 @@ func (a *filing) draft() book.Txn {
 
 // needsDraftFirst reports whether the flight would lack its name or details, if its commit landed and its draft did not.
 // It must follow the taking of the attempt's basis, since the fence then lets the attempt replace no later version.
+// A repeat lacks nothing. So on disks too slow for both waits in one request, it still gets its verdict.
 func (a *filing) needsDraftFirst() bool {
-	if !a.replaces {
-		return true
-	}
 	covers := func(f index.Fingerprint) bool { return a.p.secret.Covers(a.commit.ID, f, a.record.Details) }
 	e := a.p.index.Get(a.commit.ID)
 	return e == nil || !covers(e.Fingerprint) || !covers(a.commit.Fingerprint)

@@ -74,7 +74,9 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 				})
 			}
 			file(least+2*bookWrite, "an operator's first plan", "first", w.request(0.01))
-			file(least+bookWrite, "a new plan", "f", w.request(0.02))
+			plan := w.request(0.02)
+			file(least+bookWrite, "a new plan", "f", plan)
+			file(least, "its repeat", "f", plan)
 			file(least, "a change that leaves out the details", "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.03)}))
 			file(least+bookWrite, "a change to other details", "f", replacing(f, w.request(0.04)))
 			// This outlasts standing holds, first by their size and then by their age.
