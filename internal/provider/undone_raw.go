@@ -48,11 +48,13 @@ type RawAnswer struct {
 	// Token and Expires are those of a live entry, and zero for one that was removed.
 	Token   string `json:"token,omitzero"`
 	Expires int64  `json:"expires,omitzero"`
+	// ZoneOf is the set of an entry that was imported.
+	ZoneOf string `json:"zone_of,omitzero"`
 }
 
 // AnswerOf returns the answer that shows a version of a raw entry.
 func AnswerOf(e *index.Entry) RawAnswer {
-	answer := RawAnswer{Subject: Subject{Entry: e.ID, Authority: e.Authority}, Place: decidedAt(e)}
+	answer := RawAnswer{Subject: Subject{Entry: e.ID, Authority: e.Authority}, Place: decidedAt(e), ZoneOf: e.Set()}
 	if !e.State.Closed() {
 		answer.Token, answer.Expires = e.Token.String(), e.Expires
 	}
@@ -163,17 +165,20 @@ func (r RawAnswers) stands(note answerNote) bool {
 	case attempts.BasisAt(p.log, seq) != 0:
 		return attempts.BasisAt(p.log, seq) == note.Basis
 	}
-	return !note.Undone && r.hasMovedOn(note.RawAnswer)
+	return !note.Undone && r.hasMovedOn(note)
 }
 
 // hasMovedOn is for a node that has forgotten the log's hash at an answer. It reports whether something later explains why that does not show.
-func (r RawAnswers) hasMovedOn(answer RawAnswer) bool {
+func (r RawAnswers) hasMovedOn(answer answerNote) bool {
 	p := r.h.p
 	if answer.Set != "" {
 		return p.index.SetEdition(answer.Authority, answer.Set).Since > answer.Place
 	}
 	if e := p.index.Get(answer.Entry); e != nil {
 		return e.Granted > answer.Place
+	}
+	if answer.ZoneOf != "" && p.index.SetEdition(answer.Authority, answer.ZoneOf).Since > answer.Basis.Seq() {
+		return true // An import lifts a zone with no note of its removal.
 	}
 	removed := p.removed(answer.Entry)
 	return answer.Expires <= p.index.Now() || removed != nil && removed.Cursor >= answer.Place

@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,6 +18,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // weakPool is a pool on simulated time, with a way to send requests in its provider's name.
@@ -105,6 +108,22 @@ func TestAnUndoneImportIsFlaggedUntilTheNext(t *testing.T) {
 		require.True(t, flagged())
 		p.says(200, "PUT", "/v1/geozones/land", "", file)
 		require.False(t, flagged())
+	})
+}
+
+func TestAZoneThatTheNextEditionLiftsIsNotCalledUndone(t *testing.T) {
+	eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+		p.says(200, "PUT", "/v1/geozones/land", "", json.RawMessage(zonesOver(0, 1)))
+		x := p.Node("alpha-1").Index
+		all, _ := x.All()
+		zones := slices.Collect(all)
+		zone := zones[slices.IndexFunc(zones, func(e *index.Entry) bool { return e.Notice.Zone == "land/XXX/Z1" })]
+		p.Weaken()
+		p.says(200, "PUT", "/v1/restrictions/"+zone.ID.String()+"/admits/"+otherUUID, "", nil)
+		edition := strconv.FormatUint(x.SetEdition(zone.Authority, "land").Until, 10)
+		p.says(200, "PUT", "/v1/geozones/land", edition, json.RawMessage(zonesOver(0)))
+		settle()
+		require.False(t, p.says(404, "GET", "/v1/reservations/"+zone.ID.String(), "", nil))
 	})
 }
 
