@@ -12,6 +12,6 @@ Two turns were too few, since one short hop gives two, and that failed a test on
 
 **Cost.** A step of an autopilot's clock is followed 3 s later. For a second or two after it is first heard, a near spare can still be reported as the drone, in the air.
 
-**Still open.** The spare is reported at first in 27 of the 132 cases below. Doubting every move that follows a disarmed heartbeat within 2 s of an armed one left none, but failed 17 of the 100 seeds of the bad link, so it was not kept. `TestKnownIssueANearSparePassesForTheDroneAtFirst` shows the bug.
+**Still open.** The spare was reported at first in 27 of the 132 cases below. Doubting every move that follows a disarmed heartbeat within 2 s of an armed one left none, but failed 17 of the 100 seeds of the bad link, so it was not kept. Such a position is now doubted only if it stands still where the drone's speed could not have taken it (`TestASparesFirstPositionsAreNotReportedIfTheDroneCouldNotBeThere`), which holds reports back for 2 s at most. That leaves 14 cases, all with the spare within 10 m of the pad. `TestKnownIssueANearSparePassesForTheDroneAtFirst` shows the bug.
 
 **Test.** `TestAParkedSpareNeitherHidesNorLandsTheDrone` crosses four distances, eleven boot times and three moments of switching on. See also `TestReportsResumeOnceATwinIsSwitchedOff`.

@@ -196,6 +196,8 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return twoDrones
 	case d.identity.twins.confused:
 		return twoDrones
+	case d.hasJustDisarmed(now) && slow && isUnexplained(at, d.identity.last): // A spare's first word, before twins have shown themselves.
+		return twoDrones
 	case sameBoot(d.clock.booted, d.identity.flew):
 		return noDoubt
 	case d.identity.shared(now): // Nothing shows which of the two is the flight's.
@@ -210,6 +212,11 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return noDoubt
 	}
 	return replaced
+}
+
+// hasJustDisarmed reports whether a heartbeat has said disarmed in flight, just after one that said armed.
+func (d *drone) hasJustDisarmed(now time.Time) bool {
+	return d.stage == flying && !d.saysArmed && now.Sub(d.armedAt) <= maxGap
 }
 
 // take moves the drone to a position that is beyond doubt.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
@@ -39,11 +41,26 @@ func TestKnownIssueANearSparePassesForTheDroneAtFirst(t *testing.T) {
 	var kept bool
 	simulate(t, func(r *rig) {
 		r.run(Bridge{Landings: 1})
+		r.stay(2)
+		r.Cleanup(r.spareAt(-10, r.booted))
 		r.takeOff()
-		r.Cleanup(r.spareAt(-120, r.booted.Add(-500*time.Millisecond)))
-		r.stay(5)
-		kept = !slices.ContainsFunc(r.reports, func(at client.Position) bool { return distanceM(at.Point, north(0)) > 1 })
+		kept = !slices.ContainsFunc(r.reports, func(at client.Position) bool {
+			return at.Status == client.StatusAirborne && distanceM(at.Point, north(0)) > 1
+		})
 		r.reports = nil // The rig would fail the test for them.
 	})
 	known.Issue(t, kept, "a parked spare's place was reported as that of the drone in the air")
+}
+
+func TestKnownIssueOneDroneWithAnUnsteadyClockPassesForTwo(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.alter = changing(func(m *common.MessageSystemTime) { m.TimeUnixUsec += uint64(r.steps%2) * 400_000 })
+		r.takeOff()
+		r.land()
+		r.stay(15)
+		kept = r.declarations == 0
+	})
+	known.Issue(t, kept, "a lone drone whose dates jittered by 0.4 s went unreported, and was declared")
 }

@@ -152,3 +152,12 @@ func TestAFixThatSettlesOnThePadIsNoSecondDrone(t *testing.T) {
 		})
 	}
 }
+
+func TestASparesFirstPositionsAreNotReportedIfTheDroneCouldNotBeThere(t *testing.T) {
+	simulate(t, func(r *rig) { // The rig checks each report against the truth.
+		r.run(Bridge{Landings: 1})
+		r.takeOff()
+		r.Cleanup(r.spareAt(-120, r.booted.Add(-500*time.Millisecond)))
+		r.stay(5)
+	})
+}

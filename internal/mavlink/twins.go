@@ -81,15 +81,20 @@ func (t *twins) compare(a, b client.Position, now time.Time) {
 		return
 	}
 	between, acrossM := a.Time.Sub(b.Time).Abs(), distanceM(a.Point, b.Point)
-	explainedM := slackM + (max(*a.SpeedMS, *b.SpeedMS)+slackMS)*between.Seconds()
 	if acrossM > reachM(between) {
 		if distanceM(a.Point, t.left) <= samePlaceM {
 			t.backAt = now
 		}
 		t.apartAt, t.left = now, b.Point
 	}
-	inTwoPlaces := between <= time.Second && math.Hypot(acrossM, a.AltitudeM-b.AltitudeM) > explainedM
+	inTwoPlaces := between <= time.Second && isUnexplained(a, b)
 	if inTwoPlaces && now.Sub(t.turns[0]) <= patience {
 		t.show(now)
 	}
+}
+
+// isUnexplained reports whether two positions are further apart than their speeds allow.
+func isUnexplained(a, b client.Position) bool {
+	explainedM := slackM + (max(*a.SpeedMS, *b.SpeedMS)+slackMS)*a.Time.Sub(b.Time).Abs().Seconds()
+	return math.Hypot(distanceM(a.Point, b.Point), a.AltitudeM-b.AltitudeM) > explainedM
 }
