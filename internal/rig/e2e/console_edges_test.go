@@ -82,3 +82,19 @@ func aSmallPhoneTakesTheFirstTap(d *desk) {
 		d.until("document.body.dataset.tab === %q", tab)
 	}
 }
+
+func TestKnownIssueABoxThatIsAskedForMovesTheOneBeingTypedIn(t *testing.T) {
+	atDesks(t, aHalfTypedGroundAsksForTheTakeOff)
+}
+
+func aHalfTypedGroundAsksForTheTakeOff(d *desk) {
+	d.openMission("typed", "38.92")
+	d.set("duration_s", "600")
+	d.sees("#verdict", "File this flight")
+	d.run(`$("#plan-more").open = true; $("[name=finish]").scrollIntoView(); $("[name=ground_elevation_m]").focus()`)
+	const top = "return Math.round(document.activeElement.getBoundingClientRect().top)"
+	before := d.run(top)
+	d.keys("4")
+	d.until(`$("#plan-asked [name=takeoff_elevation_m]")`)
+	known.Issue(d.t, d.run(top) == before, "the box moved while it was typed in")
+}

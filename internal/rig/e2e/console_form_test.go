@@ -154,6 +154,11 @@ func theFormStaysStill(d *desk) {
 		require.Equal(d.t, "44", d.valueOf(name))
 		require.Len(d.t, d.run("document.oninput(); return [...tops]"), 1, name)
 	}
+
+	// A value that is half typed is refused, in fewer lines than the last verdict had.
+	d.keys("e")
+	d.sees("#verdict", "is not filled in properly")
+	require.Len(d.t, d.run("document.oninput(); return [...tops]"), 1, "a refusal")
 }
 
 func noInputIsDroppedUnseen(d *desk) {

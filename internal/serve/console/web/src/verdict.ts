@@ -30,8 +30,10 @@ const astrayTexts: Record<Whereabouts, string | undefined> = {
 };
 
 export function verdict(tone: string, title: string, ...body: Child[]): void {
-  byId("verdict").style.height = "";
   update("verdict", make("div", "card", make("h3", tone, title), ...body));
+  // A shorter verdict would move the box that is being typed in, so meanwhile it may only grow.
+  const { style, scrollHeight, clientHeight } = byId("verdict");
+  if (!form.querySelector("input:focus") || scrollHeight > clientHeight) style.height = "";
 }
 
 /** This keeps the last verdict's height, or a form that is scrolled to its end would jump at each key. */
