@@ -7,7 +7,7 @@ Waits are in milliseconds. A run marked * is void, since the generator was late.
 | Fixes | Commit | Ordinary median | Clearance p99 | Query p99 | Report p99 | The nodes' cores |
 |---|---|---|---|---|---|---|
 | None | 89deb96 | 51.5*, 51.1*, 50.7 | 63, 61, 59 | 46, 43, 43 | 52, 52, 51 | 14.7, 14.0, 13.5 |
-| All together | 106a5921 | 52.2*, 51.6*, 51.5* | 65, 69, 62 | 46, 44, 43 | 53, 52, 52 | 14.7, 13.9, 14.1 |
+| All up to then | 106a5921 | 52.2*, 51.6*, 51.5* | 65, 69, 62 | 46, 44, 43 | 53, 52, 52 | 14.7, 13.9, 14.1 |
 | Before | 0df1ef5b | 65*, 87*, 60* | 144, 189, 88 | 104, 146, 63 | 106, 146, 66 | 14.5, 14.0, 14.5 |
 | A flight's name is saved before its commit | 0e6f652c | 66*, 73*, 53* | 202, 145, 68 | 161, 91, 47 | 155, 91, 53 | 14.6, 15.0, 15.5 |
 | Before | 0e6f652c | 95*, 71*, 53* | 210, 133, 95 | 147, 76, 62 | 147, 78, 63 | 14.9, 15.4, 14.3 |
@@ -18,8 +18,18 @@ Waits are in milliseconds. A run marked * is void, since the generator was late.
 | Replication | ecd8d5a8 | 52.5*, 51.5*, 52.9* | 331, 132, 325 | 330, 103, 287 | 256, 105, 218 | 16.4, 14.2, 16.7 |
 | Before | 40b5c0ae | 51.6*, 51.4, 51.5 | 68, 62, 60 | 45, 43, 42 | Not kept | Not kept |
 | The checks of grants | 338d3d56 | 51.3, 51.5*, 51.4 | 104, 70, 64 | 42, 43, 43 | Not kept | Not kept |
+| Before | 31701ff5 | 54*, 374*, 52* | 823, 738, 103 | 811, 1,426, 65 | 762, 586, 68 | 14.8, 12.4, 14.2 |
+| Closed pads, racing imports and the end of an overload | c89862e0 | 129*, 52*, 52* | 374, 65, 83 | 277, 46, 59 | 290, 53, 59 | 13.4, 14.4, 14.0 |
+| Before | 14e76f1b | 69*, 54.7*, 52.1* | 158, 81, 64 | 91, 53, 44 | 92, 57, 53 | 16.0, 15.1, 14.7 |
+| History through stalls, and unset clocks | 6443e128 | 66*, 51.9*, 51.6* | 109, 61, 63 | 71, 44, 43 | 76, 53, 52 | 15.2, 14.5, 13.9 |
+| Before | a6b40784 | 53.5*, 52.7*, 53.7* | 81, 67, 100 | 54, 47, 47 | 57, 54, 55 | 16.1, 14.8, 15.1 |
+| Lingering drones and doubtful reports | a673aad6 | 52.7*, 53.6*, 54.8* | 75, 71, 96 | 51, 49, 52 | 55, 55, 58 | 15.6, 15.5, 14.8 |
+| Before | a3e4c666 | 52.0*, 52.0*, 51.7* | 78, 66, 69 | 52, 45, 44 | 55, 53, 52 | 15.3, 14.6, 14.2 |
+| Forfeits, slow seats, and a tier that outlasts a kill | ca7e64be | 51.5*, 51.5, 51.6* | 62, 101, 63 | 43, 42, 43 | 52, 52, 52 | 14.2, 14.4, 14.3 |
+| None | 89deb96 | 52.5*, 51.5*, 51.2* | 71, 64, 78 | 50, 45, 45 | 55, 52, 52 | 15.1, 14.3, 14.1 |
+| All together | 8350fe6f | 52.7*, 55.0*, 53.1* | 82, 86, 73 | 54, 59, 48 | 56, 62, 55 | 15.7, 15.6, 15.0 |
 
-Together the fixes add 0.5 to 0.8 ms to the median, and 2 to 8 ms to the worst class's p99. The host starved the second and third pairs, so those show nothing.
+By the last pair, the fixes together add 0.1 to 3.5 ms to the median, 3 to 14 ms to a query's p99, and 0.5 to 1.3 cores. The largest node took 449 to 477 MB, against 374 to 390. Much of that memory shows in the pair on lingering drones, with 412 to 474 MB against 396 to 413. The host starved the second, third and seventh pairs, so those show nothing.
 
 ## A wrong guess
 
@@ -27,4 +37,4 @@ The fourth pair first looked like a cost of the drones' fixes, and the fifth lik
 
 ## Not timed apart
 
-These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, and the later fixes to places and take-offs. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed.
+These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, ways out, keys and repeats, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were the second sync of a log with one node, and reads under `certified_only`, since the peak has neither.
