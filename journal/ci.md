@@ -64,3 +64,7 @@ The run excuses only 2 s between two answered probes, and it saw no such gap. An
 ## An alert that was counted between two scrapes
 
 `TestAlertsOfAStandardUSS` failed once in CI. It scraped a node, caused a refused notification, waited 1 s and scraped again. A 401 is now tried three times, 500 ms apart, so it is counted just as that second ends. A count that came while `promtool` ran was in no interval, 50 times running. Every test of an alert now begins an interval with the scrape that ended the last, as Prometheus does, so no count can be missed.
+
+## A flipped bit that did no damage
+
+`TestABadBitInEveryLogOfEveryNodeLosesNothing` failed once, since one mirror never said that it had been repaired. Nothing was lost. A mirror syncs only as it enters a term, and the segment's spare keeps a copy of that sync. In 2 of 14 runs on a busy machine, that copy covered the place where the test flips this mirror's bit. The log then opens whole from its own copy, with no alarm. Aiming the flip there gave the same failure at will. The test now moves its flip past the copy, and demands the same repair.

@@ -20,6 +20,8 @@ Waits are in milliseconds. A run marked * is void, since the generator was late.
 | The checks of grants | 338d3d56 | 51.3, 51.5*, 51.4 | 104, 70, 64 | 42, 43, 43 | Not kept | Not kept |
 | Before | 31701ff5 | 54*, 374*, 52* | 823, 738, 103 | 811, 1,426, 65 | 762, 586, 68 | 14.8, 12.4, 14.2 |
 | Closed pads, racing imports and the end of an overload | c89862e0 | 129*, 52*, 52* | 374, 65, 83 | 277, 46, 59 | 290, 53, 59 | 13.4, 14.4, 14.0 |
+| Before | c89862e0 | 52.4*, 51.5*, 51.4 | 100, 66, 84 | 47, 43, 43 | 54, 52, 52 | 15.4, 13.6, 13.8 |
+| Ways out, and keyed repeats | bc67f56f | 51.9*, 51.3*, 51.7 | 68, 62, 63 | 46, 43, 43 | 53, 52, 52 | 14.5, 13.7, 14.5 |
 | Before | 14e76f1b | 69*, 54.7*, 52.1* | 158, 81, 64 | 91, 53, 44 | 92, 57, 53 | 16.0, 15.1, 14.7 |
 | History through stalls, and unset clocks | 6443e128 | 66*, 51.9*, 51.6* | 109, 61, 63 | 71, 44, 43 | 76, 53, 52 | 15.2, 14.5, 13.9 |
 | Before | a6b40784 | 53.5*, 52.7*, 53.7* | 81, 67, 100 | 54, 47, 47 | 57, 54, 55 | 16.1, 14.8, 15.1 |
@@ -31,10 +33,12 @@ Waits are in milliseconds. A run marked * is void, since the generator was late.
 
 By the last pair, the fixes together add 0.1 to 3.5 ms to the median, 3 to 14 ms to a query's p99, and 0.5 to 1.3 cores. The largest node took 449 to 477 MB, against 374 to 390. Much of that memory shows in the pair on lingering drones, with 412 to 474 MB against 396 to 413. The host starved the second, third and seventh pairs, so those show nothing.
 
+The second sync of a log with one node was timed with `--nodes 1 --scale 0.2 --sync 3ms`, at a3e4c666 and 30571657. All six runs are valid. The ordinary median stayed at 54.5 to 54.9 ms, and the worst class's p99 rose from 66, 63 and 64 to 71 in each run.
+
 ## A wrong guess
 
 The fourth pair first looked like a cost of the drones' fixes, and the fifth like one of replication's. But 0a8cf9b0 was slow in one pair and quick in the next, and the build with both was quick. Runs take about 30 s, so every other one can have the turn of a minute in its timed load, when each node cuts a page of history. That is an inference, since those pairs did not record their times. The first pair kept clear of the turn. What the turn costs, before and after these fixes, has not been measured.
 
 ## Not timed apart
 
-These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, ways out, keys and repeats, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were the second sync of a log with one node, and reads under `certified_only`, since the peak has neither.
+These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were reads under `certified_only`.

@@ -42,6 +42,12 @@ func flipBit(t *testing.T, dir string, share float64) {
 	defer file.Close()
 	start := disk.RecordsStart(largest)
 	at := start + int(share*float64(len(largest)-start))
+	// The spare has a copy of the last sync, which for a mirror was early on. A flip there would do no damage.
+	// The copy is cut into sectors, so it may have only the bytes on one side in a row.
+	const side = 64
+	for bytes.Contains(largest[:start], largest[at:at+side]) || bytes.Contains(largest[:start], largest[at+1-side:at+1]) {
+		at++
+	}
 	_, err = file.WriteAt([]byte{largest[at] ^ 8}, int64(at))
 	require.NoError(t, err)
 }
