@@ -67,4 +67,4 @@ The run excuses only 2 s between two answered probes, and it saw no such gap. An
 
 ## A flipped bit that did no damage
 
-`TestABadBitInEveryLogOfEveryNodeLosesNothing` failed once, since one mirror never said that it had been repaired. Nothing was lost. A mirror syncs only as it enters a term, and the segment's spare keeps a copy of that sync. In 2 of 14 runs on a busy machine, that copy covered the place where the test flips this mirror's bit. The log then opens whole from its own copy, with no alarm. Aiming the flip there gave the same failure at will. The test now moves its flip past the copy, and demands the same repair.
+`TestABadBitInEveryLogOfEveryNodeLosesNothing` failed once, since one mirror never said that it had been repaired. Nothing was lost. A mirror syncs only as it enters a term, and the segment's spare keeps a copy of that sync. In 2 of 14 runs on a busy machine, that copy covered the place where the test flips this mirror's bit. The log then opens whole from its own copy, with no alarm. Aiming the flip there gave the same failure at will. The test now moves its flip past the copy, and demands the same repair. Finding the copy by its bytes still failed 3 runs of about 60, as when its last sector was short, so the test reads where it ends.

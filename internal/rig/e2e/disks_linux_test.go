@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	endian "encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -43,10 +44,9 @@ func flipBit(t *testing.T, dir string, share float64) {
 	start := disk.RecordsStart(largest)
 	at := start + int(share*float64(len(largest)-start))
 	// The spare has a copy of the last sync, which for a mirror was early on. A flip there would do no damage.
-	// The copy is cut into sectors, so it may have only the bytes on one side in a row.
-	const side = 64
-	for bytes.Contains(largest[:start], largest[at:at+side]) || bytes.Contains(largest[:start], largest[at+1-side:at+1]) {
-		at++
+	copied := largest[4096+12:] // The head of the spare's first sector says which bytes it has.
+	if from, to := int(endian.LittleEndian.Uint32(copied)), int(endian.LittleEndian.Uint32(copied[4:])); from <= at && at < to {
+		at = to
 	}
 	_, err = file.WriteAt([]byte{largest[at] ^ 8}, int64(at))
 	require.NoError(t, err)
