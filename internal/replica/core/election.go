@@ -28,9 +28,10 @@ import (
 
 type election struct {
 	*Core
-	slowness slowness
-	fitness  fitness
-	forks    forks
+	slowness  slowness
+	fitness   fitness
+	forks     forks
+	stranding stranding
 
 	proof     *wire.Election    // the votes that elected the newest leader; nil until there is one
 	leader    *peer             // the node that proof names; nil for this node
@@ -79,6 +80,7 @@ func (el *election) start() {
 func (el *election) beat() {
 	el.beatSlowness()
 	el.beatFitness()
+	el.beatStranded()
 	el.beatElection()
 }
 
@@ -251,7 +253,7 @@ func (el *election) watchLeader() {
 			el.lostLeader()
 		}
 	}
-	if el.wasLed || !el.canStand() {
+	if el.wasLed || !el.canStand() || el.storesTermLate() {
 		return
 	}
 	// A vote, or a request for votes, leaves only once its term is on the disk, and then needs time to count.
@@ -361,12 +363,17 @@ func (el *election) adjustPatience() {
 
 // hasQuorum reports whether a majority hears this node, answers it and can
 // follow it. A seat cannot if a key has changed that the election was signed with.
+//
+// Two seats die just as the links between the other three grow slow. The leader hears those before any answer
+// shows that the timeout must stretch. An election would need the same three, so it waits for the longest round trip.
 func (el *election) hasQuorum() bool {
+	needed := !el.othersCanLead()
 	return el.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if el.now-p.echoAt < 2*el.patientTimeout() && p.status.Term <= el.term && p.status.LeaderTerm == el.term {
-			return 1
+		wait := 2 * el.patientTimeout()
+		if needed && el.alive(p) {
+			wait = max(wait, maxRoundTrip)
 		}
-		return 0
+		return one(el.now-p.echoAt < wait && p.status.Term <= el.term && p.status.LeaderTerm == el.term)
 	}) == 1
 }
 

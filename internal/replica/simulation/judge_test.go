@@ -234,6 +234,11 @@ func (w *world) startLoad(gap time.Duration) {
 // requireProgress demands that each running node gets a write answered and a read proved.
 func (w *world) requireProgress(within time.Duration, nodes []*node) {
 	w.t.Helper()
+	w.requireAnswersIn(500*time.Millisecond, within, nodes)
+}
+
+func (w *world) requireAnswersIn(each, within time.Duration, nodes []*node) {
+	w.t.Helper()
 	end := w.now + within
 	for _, n := range nodes {
 		for done := !n.up(); !done; {
@@ -241,9 +246,9 @@ func (w *world) requireProgress(within time.Duration, nodes []*node) {
 				require.FailNow(w.t, "no progress", "%s cannot write and read:%s", n.name, w.describe())
 			}
 			f := n.write()
-			if done = w.runUntil(500*time.Millisecond, func() bool { return f.took > 0 }); done {
+			if done = w.runUntil(each, func() bool { return f.took > 0 }); done {
 				n.read()
-				done = w.runUntil(500*time.Millisecond, func() bool { return n.up() && len(n.barriers) == 0 }) || len(n.barriers) == 0
+				done = w.runUntil(each, func() bool { return n.up() && len(n.barriers) == 0 }) || len(n.barriers) == 0
 			}
 		}
 		if n.up() {

@@ -199,6 +199,15 @@ func TestAStrandedSeatGoesBackOnceItsNewIDIsCertified(t *testing.T) {
 func TestAStrandedSeatWhoseNewIDIsNotCertifiedWaitsForAnElection(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
 	w.followers()[0].crash(false)
+	givesWay := false // A leader that lies need not.
+	for _, n := range w.running() {
+		n.hears = func(_ *node, env *wire.Envelope) bool {
+			if s := n.status(); s.IsLeader && env.Status != nil && !givesWay {
+				env.Status.Term = min(env.Status.Term, s.Term)
+			}
+			return true
+		}
+	}
 	w.strand(w.followers()[0]) // This uses up the election that a slow seat may cause.
 	w.requireCertified(5*time.Second, w.running())
 
@@ -208,6 +217,7 @@ func TestAStrandedSeatWhoseNewIDIsNotCertifiedWaitsForAnElection(t *testing.T) {
 	require.False(t, w.runUntil(5*time.Second, func() bool { return seat.status().Term < promised }))
 	require.Greater(t, memberOf(seat), id)
 	require.False(t, w.requireAnswer(seat).certified)
+	givesWay = true
 	w.requireCertified(35*time.Second, w.running())
 	require.Greater(t, seat.status().Term, promised)
 }

@@ -36,19 +36,16 @@ func TestThreeSlowProvidersDoNotWaitAgainForTwoThatAreDead(t *testing.T) {
 	for seed := range effort.Pick[uint64](4, 8, 40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newPatientPool(t, seed, shape{parties: 5, nodes: 1, roundTrip: []time.Duration{time.Millisecond, 30 * time.Millisecond}[seed%2]})
-			seats, term := append(w.followers(), w.leader()), w.leader().status().Term
-			if seed%4 >= 2 {
+			seats, limit := append(w.followers(), w.leader()), 2*time.Second
+			if seed%4 >= 2 { // The leader dies.
 				slices.Reverse(seats)
+				limit = 7 * time.Second
 			}
 			powerOff(seats[:2])
 			for _, n := range seats[2:] {
 				n.slowBy = 450 * time.Millisecond
 			}
-			stall, limit := w.longestStall(15*time.Second), 2*time.Second
-			if w.leader().status().Term > term {
-				limit = 7 * time.Second
-			}
-			require.Less(t, stall, limit)
+			require.Less(t, w.longestStall(15*time.Second), limit)
 		})
 	}
 }

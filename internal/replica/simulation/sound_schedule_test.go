@@ -93,18 +93,32 @@ func (m *minority) govern() {
 	}
 }
 
-// requireService allows each request a few seconds, since a fourth seat may be just too quick to be excused.
-func (m *minority) requireService() {
-	end := m.now + 9*time.Second
-	for _, n := range m.sound {
-		for served := false; !served; {
-			require.Less(m.t, m.now, end, "%s cannot write and read:%s", n.name, m.describe())
-			f := n.write()
-			n.read()
-			round := n.core.WantFresh()
-			served = m.runUntil(2*time.Second, func() bool { return f.took > 0 && n.core.Fresh() >= round })
+// awaitedSync returns the longest sync of a seat that is too quick to be excused. An entry that
+// comes during one sync waits for that to end, before its own begins.
+func (m *minority) awaitedSync() (longest time.Duration) {
+	for _, n := range m.harmed {
+		if n.up() && n.status().Voter && n.syncTakes < 500*time.Millisecond {
+			longest = max(longest, n.syncTakes)
 		}
 	}
+	return longest
+}
+
+// This is why the schedules allow for such a sync: an answer within 500 ms would have to give up the tier.
+func TestAFourthSeatThatIsTooQuickToBeExcusedAddsTwoSyncsAtMost(t *testing.T) {
+	const sync = 250 * time.Millisecond
+	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	rest := w.followers()
+	powerOff(rest[:1])
+	rest[1].syncTakes, rest[1].cachesWrites = sync, true
+	var longest time.Duration
+	for range 20 {
+		f := w.requireAnswer(rest[2])
+		require.True(t, f.certified)
+		longest = max(longest, f.took)
+	}
+	require.Greater(t, longest, 500*time.Millisecond)
+	require.Less(t, longest, 2*sync+2*w.roundTrip)
 }
 
 func TestSoundMajoritySchedules(t *testing.T) {
@@ -124,7 +138,7 @@ func TestSoundMajoritySchedules(t *testing.T) {
 				lasts += core.VacateAfter
 			}
 			require.Less(t, w.longestStall(lasts), 9*time.Second)
-			m.requireService()
+			w.requireAnswersIn(500*time.Millisecond+m.awaitedSync(), 9*time.Second, m.sound)
 		}
 	})
 }
