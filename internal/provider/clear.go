@@ -240,7 +240,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 			return nil, err
 		}
 		if a.replaces {
-			a.commit.Sent = a.p.clock().UnixMicro()
+			a.commit.Sent = a.p.proposer.Vouched()
 		}
 		if a.takeKey(ctx, last); ctx.Err() != nil {
 			return nil, ErrTooLong

@@ -27,3 +27,29 @@ func TestKnownIssueAnUndoneEndAtARivalIsNotFlagged(t *testing.T) {
 	})
 	known.Issue(t, flagged, "a flight that was answered as ended is activated again, with no flag")
 }
+
+func TestKnownIssueABounceThatOnlyADeadNodeHeardRaisesNoAlarm(t *testing.T) {
+	var alarmed bool
+	inPool(t, options{Nodes: 3}, func(w world) {
+		w.loseShares(w.Node("alpha-2"))
+		alarmed = w.touchDown(true, w.Node("alpha-2").Kill)
+	})
+	known.Issue(t, alarmed, "a silent drone whose newest report is from the air has no hazard")
+}
+
+func TestKnownIssueAWrongClockDatesAChangeALittleEarly(t *testing.T) {
+	var conforms bool
+	inPool(t, options{Providers: 5}, func(w world) {
+		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1", "delta-1", "echo-1"} {
+			w.Node(name).IndexLog.SlowCommands(100 * time.Millisecond)
+		}
+		w.wait(time.Second)
+		a := w.Node("alpha-1")
+		a.SetClock(-time.Hour)
+		a.Kill()
+		a.Restart(w)
+		w.wait(5 * time.Second)
+		conforms = w.overtakes(a, time.Millisecond)
+	})
+	known.Issue(t, conforms, "a report from inside the plan of its time raises an alarm")
+}

@@ -128,6 +128,7 @@ type Provider struct {
 	seated    atomic.Bool // this node held the provider's seat at the last reading
 	proposer  *attempts.Proposer
 	positions positions
+	lastWords lastWords
 	inCustody inCustody
 	tracker   *tracker
 	reviewer  reviewer
@@ -150,6 +151,7 @@ func New(config Config) (*Provider, error) {
 		steps: config.Steps, network: newPacedNetwork(config.Network), clock: config.Now, synced: config.Synced, logger: config.Logger,
 	}
 	p.News = news.NewRoom(newsSource{p})
+	p.lastWords.words = map[index.ID]lastWord{}
 	p.positions.reports = map[index.ID]Position{}
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)

@@ -220,6 +220,7 @@ func (p *Provider) checkReport(r report) error {
 func (p *Provider) publishReport(t Tracking, r report) {
 	if t.Doubt == "" {
 		p.notePosition(t.Entry.ID, r.Position)
+		p.lastWords.note(t.Entry.ID, r)
 		p.sharePosition(t.Entry, r.Position, r.proof)
 	}
 }

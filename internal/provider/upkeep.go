@@ -37,6 +37,7 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	watch := newStopwatch()
 	p.duties.Every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.duties.Every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
+	p.duties.Every(ctx, lastWordAfter, func() { p.lastWords.log(p) })
 	p.Timelines.Start(ctx, &p.duties)
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.duties.Every(ctx, archiveInterval, func() { p.closings.dropArchived(p.records) })

@@ -56,6 +56,8 @@ type pace struct {
 	seemedStarted atomic.Bool
 	// waited counts the samples since then in which the log had moved. It belongs to samplePresent.
 	waited int
+	// agreed is nil until the present has borne out the node's clock: see vouched.go.
+	agreed atomic.Pointer[agreement]
 }
 
 // stopwatch reads the monotonic clock, which setting the time does not move.
@@ -96,6 +98,7 @@ func (p *Proposer) samplePresent(ctx context.Context) {
 		}
 		p.pace.origin.Store(origin)
 		p.followStart(moved)
+		p.followClock(was, present)
 		was, seq, movedBefore = present, seqNow, moved
 	}
 }

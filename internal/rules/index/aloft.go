@@ -289,15 +289,9 @@ func (s *state) escalated(old, e *Entry) *Entry {
 	return e
 }
 
-// isAwaited reports whether an activated flight becomes nonconforming if its drone falls silent. A drone that is switched
-// off as it lands may leave a place which no report has freed. That goes on blocking, but the last word is `ground`, so there is no alarm.
-// A `ground` that was held up is not the last word, since the place has stood for later reports meanwhile.
+// isAwaited reports whether an activated flight becomes nonconforming if its drone falls silent.
 func (e *Entry) isAwaited() bool {
-	newest := e.Places.Newest()
-	if e.State != Activated || newest == nil {
-		return false
-	}
-	return e.landing.dated <= max(newest.Dated, newest.Through-paceSlack-second/2)
+	return e.State == Activated && e.Places.Newest() != nil && !e.isSwitchedOff()
 }
 
 // hasStrayed tells a drone that has left its plan from one that has only fallen silent, perhaps in a brief excursion.

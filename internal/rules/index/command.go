@@ -99,7 +99,7 @@ type Commit struct {
 	// ArchivedThrough is the Cursor of the last tombstone that the proposer's book has archived.
 	// If the index has forgotten later ones, the id may be a closed flight's, and the commit is Behind.
 	ArchivedThrough uint64
-	// Sent is the proposer's clock, for a change of a flight. Otherwise it is zero.
+	// Sent is when a change of a flight was proposed, as far as its node can vouch for that. Otherwise it is zero.
 	Sent int64
 	// Drone is where the flight's drone is, if that is in a restriction or a hazard. Otherwise it is nil: see Reader.Trapped.
 	Drone *Fix

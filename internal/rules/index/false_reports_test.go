@@ -57,6 +57,10 @@ func (p pool) switchedOff() *Entry {
 	p.report(f, 1000, 5, 0, false)
 	p.tick(second)
 	p.report(f, 1000, 5, second, true)
+	if last := p.JudgeLastWord(p.Get(f.ID), Report{Point: at(1000, 1000), AltitudeM: 5, Time: t0 + second, OnGround: true}); last != nil {
+		p.must(Done, "a", last)
+		p.reload()
+	}
 	return f
 }
 
@@ -116,17 +120,19 @@ func (p pool) overtakenGround(while int64) *Entry {
 }
 
 func TestAGroundThatWasHeldUpSilencesNoAlarm(t *testing.T) {
-	for _, while := range []int64{second, 8 * second} {
+	for _, while := range []int64{second / 4, second, 8 * second} {
 		p := newPool(t)
 		require.NotEmpty(t, p.Hazards(p.overtakenGround(while).ID))
 	}
 }
 
-func TestAFastClockKeepsNoReplacedPlanInForce(t *testing.T) {
-	for sent, want := range map[int64]Course{second / 2: inPlan, 3 * second: offPlan} {
+func TestAReplacedPlanHoldsUntilItsChangeWasSent(t *testing.T) {
+	for sent, want := range map[int64]Course{second / 2: inPlan, 3 * second: inPlan, MaxForesight + 1: offPlan} {
 		p := newPool(t)
 		f := p.fly("a", flight("f", pad(-minute, hour)))
 		p.must(Done, "a", flight("f", disc(3000, 1000, 30, 0, hour)).over(f).with(func(c *Commit) { c.Sent = t0 + sent }))
-		require.Equal(t, want, p.reportOf(f, 1000, 1000, 50, second/4).Course)
+		p.tick(sent + second)
+		require.Equal(t, want, p.reportOf(f, 1000, 1000, 50, sent-1).Course)
+		require.Equal(t, offPlan, p.reportOf(f, 1000, 1000, 50, sent).Course)
 	}
 }

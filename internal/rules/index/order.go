@@ -17,8 +17,6 @@ const (
 	MaxReportAge = 60 * second
 	// parkedStand is less than the 5 s for which a drone is asked to go on saying `ground`, so one of those reports is logged.
 	parkedStand = 4 * second
-	// usualTrail is the most that the present trails by while the log moves.
-	usualTrail = second
 	// flownVolumes and flownVertices bound what a flight keeps of its replaced plans.
 	flownVolumes, flownVertices = 128, 2048
 )
@@ -27,11 +25,14 @@ const (
 type landing struct {
 	Fix
 	dated int64
+	// isLast says that a node has heard no report after it: see last_word.go.
+	isLast bool
 }
 
 func (l *landing) fields(k *codec) {
 	if number(k, &l.dated); l.dated != 0 {
 		l.Fix.fields(k)
+		k.flag(&l.isLast)
 	}
 }
 
@@ -65,8 +66,11 @@ func (e *Entry) needsLanding(c *Sight) bool {
 // So that place now stands for no more reports than it can have so far, and the next few from the ground free it.
 func (s *state) noteLanding(e *Entry, c *Sight) {
 	if e.landsBy(c) {
-		e.landing = landing{c.Fix, max(e.landing.dated, min(c.Dated, s.soonestPossible()+ReportLead))}
+		e.landing = landing{Fix: c.Fix, dated: max(e.landing.dated, min(c.Dated, s.soonestPossible()+ReportLead))}
 		e.Places = e.Places.edited(func(p *Place) { p.Through = p.datedBy(s.runTime()) })
+	}
+	if c.IsLast && c.Dated >= e.landing.dated {
+		e.landing.isLast = e.landing.dated != 0
 	}
 }
 
@@ -83,7 +87,7 @@ func (ps Places) mayStrayAfter(dated int64) bool {
 // It is for the moment at which e's plan is replaced. If there is too much, the rest counts as outside the plan.
 //
 // The present trails, so a report that was made just before the change may be dated after it. So the plan holds until the change was sent.
-// But a node whose clock is fast would excuse a drone that has strayed since, so a time that is too far ahead is ignored.
+// Only the sender can tell a stall from its own clock's being fast, so it is believed, as far as any command may see ahead.
 func (s *state) flownBefore(e *Entry, sent int64) *sketch {
 	volumes := e.Plan.Volumes()
 	if e.flown != nil {
@@ -91,7 +95,7 @@ func (s *state) flownBefore(e *Entry, sent int64) *sketch {
 	}
 	var kept []geo.Volume
 	from, to, vertices := s.soonestPossible()-MaxReportAge-ClockLead, s.present(), 0
-	if sent <= to+usualTrail {
+	if sent <= to+MaxForesight {
 		to = max(to, sent)
 	}
 	for _, v := range volumes {

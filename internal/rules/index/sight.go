@@ -37,6 +37,8 @@ type Sight struct {
 	OnPad bool
 	// Afield says that a drone which was in the air reports from the ground, outside its plan and its pads.
 	Afield bool
+	// IsLast says that no report has followed this one from the ground: see last_word.go.
+	IsLast bool
 	// Blur is zero unless the place needs a fringe.
 	Blur Blur
 	// Until is when the plan next pauses or ends, for a report from inside it.
@@ -98,6 +100,7 @@ func (c *Sight) fields(k *codec) {
 	if k.gated >= 5 {
 		c.Blur.fields(k)
 		k.flag(&c.Afield)
+		k.flag(&c.IsLast)
 	}
 }
 

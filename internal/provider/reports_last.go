@@ -1,0 +1,75 @@
+package provider
+
+// A drone touches down, bounces and falls silent. Its report from the air overtakes its `ground`, and is answered with no
+// write. The log is then that of a drone which was switched off as it landed, and only the nodes that heard the two can tell.
+//
+// So a node remembers the last report that it answered for each flight. If the log leaves that doubt, it logs the report
+// after all. The index counts a drone as silent in the air unless it is told that the `ground` was the last word.
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// lastWordAfter is how long a report waits for later ones, which other nodes may be sharing.
+	lastWordAfter = 3 * time.Second
+	// lastWordLife is when silence has raised its alarm anyway.
+	lastWordLife = time.Duration(index.LinkLife) * time.Microsecond
+)
+
+// lastWords holds the latest report of each flight that this node has lately answered.
+type lastWords struct {
+	mu    sync.Mutex
+	words map[index.ID]lastWord
+}
+
+type lastWord struct {
+	report
+	answered time.Time
+}
+
+func (l *lastWords) note(id index.ID, r report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.Time >= l.words[id].Time {
+		l.words[id] = lastWord{report{Position: r.Position, pass: r.pass}, time.Now()}
+	}
+}
+
+// ofSilentDrones returns those that nothing has followed for lastWordAfter.
+func (l *lastWords) ofSilentDrones() map[index.ID]report {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	silent, now := map[index.ID]report{}, time.Now()
+	maps.DeleteFunc(l.words, func(id index.ID, word lastWord) bool {
+		age := now.Sub(word.answered)
+		if age >= lastWordAfter {
+			silent[id] = word.report
+		}
+		return age > lastWordLife
+	})
+	return silent
+}
+
+// log proposes each that would settle a doubt. One that is lost is proposed again at the next turn.
+func (l *lastWords) log(p *Provider) {
+	for id, r := range l.ofSilentDrones() {
+		e := p.index.Get(id)
+		if e == nil || !r.isAdmittedBy(e) {
+			continue
+		}
+		if shared, _ := p.positions.get(id); r.OnGround && shared.Time > r.Time {
+			continue
+		}
+		if sight := p.index.JudgeLastWord(e, r.exact()); sight != nil {
+			if p.index.NeedsProof(p.id, e) {
+				sight.Proof = index.ProvePass(r.pass, id, p.id)
+			}
+			p.announce(sight)
+		}
+	}
+}

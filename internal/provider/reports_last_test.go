@@ -1,0 +1,55 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// unshared is a network that loses all that a node sends.
+type unshared struct{ provider.Network }
+
+func (unshared) Post(string, []byte) {}
+
+// touchDown has a drone say `ground` at alpha-1. If it bounces, its next report comes first, at alpha-2.
+// It then falls silent, and the result is whether it gets a hazard.
+func (w world) touchDown(bounces bool, then func()) bool {
+	a := w.Node("alpha-1")
+	f := w.launch(a, w.plan(0, time.Hour, 0.01))
+	w.wait(2 * time.Second)
+	w.report(a, at(0.01))
+	w.wait(time.Second)
+	ground := at(0.01)
+	ground.OnGround = true
+	w.wait(time.Second / 10)
+	if bounces {
+		w.report(w.Node("alpha-2"), at(0.01))
+	}
+	w.report(a, ground)
+	then()
+	w.wait(90 * time.Second)
+	return len(a.Index.Hazards(f.Entry.ID)) > 0
+}
+
+func (w world) loseShares(n *node) {
+	n.Reconfigure(w, func(c *provider.Config) { c.Network = unshared{c.Network} })
+}
+
+func TestSilenceRaisesAnAlarmUnlessTheLastReportIsFromTheGround(t *testing.T) {
+	for _, bounces := range []bool{false, true} {
+		for _, shared := range []bool{false, true} {
+			inPool(t, options{Nodes: 3}, func(w world) {
+				if !shared {
+					w.loseShares(w.Node("alpha-2"))
+				}
+				require.Equal(w, bounces, w.touchDown(bounces, func() {}), "shared: %t", shared)
+			})
+		}
+		inPool(t, options{Nodes: 3}, func(w world) {
+			require.Equal(w, bounces, w.touchDown(bounces, w.Node("alpha-2").Kill))
+		})
+	}
+}

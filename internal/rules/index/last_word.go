@@ -1,0 +1,36 @@
+package index
+
+// A drone that is switched off as it lands leaves a place which no report has freed. That goes on blocking, but it should
+// raise no alarm. Yet the place may have stood for a later report from the air, which the log does not show. So silence
+// raises its alarm unless a node, which has heard the reports, says that the `ground` was the last of them.
+
+// promptLanding is the longest that a place stands for reports after a `ground` which was not held up on its way.
+const promptLanding = paceSlack + second/2
+
+// mayBeSwitchedOff reports whether an activated flight has a place, and a prompt `ground` since.
+func (e *Entry) mayBeSwitchedOff() bool {
+	newest := e.Places.Newest()
+	if e.State != Activated || newest == nil {
+		return false
+	}
+	return e.landing.dated > max(newest.Dated, newest.Through-promptLanding)
+}
+
+func (e *Entry) isSwitchedOff() bool { return e.landing.isLast && e.mayBeSwitchedOff() }
+
+// JudgeLastWord is for a report that was answered a while ago, and is the latest that its node knows of. It returns
+// the command that says whether the drone fell silent on the ground or in the air, or nil if the index needs none.
+func (x *Index) JudgeLastWord(e *Entry, r Report) *Sight {
+	if !e.mayBeSwitchedOff() || e.AwaitsNewPass() {
+		return nil
+	}
+	c, needed := x.Judge(e, r)
+	if c.IsLast = r.OnGround; c.IsLast {
+		needed = !e.landing.isLast
+	}
+	if !needed || r.Time < e.landing.dated {
+		return nil
+	}
+	c.RestOn(e)
+	return c
+}

@@ -1,0 +1,15 @@
+# A drone that bounced and fell silent got no hazard
+
+**Found by.** Independent testing of the fix for [drones that are switched off as they land](bug-drone-switched-off-after-landing.md), which caused it.
+
+**How it showed.** A report from the air overtook a `ground` that was dated 0.25 s before it. The drone then fell silent, and its flight stayed `activated`.
+
+**Cause.** The later report was answered with no write, so the log was that of a drone whose last word is `ground`.
+
+**Fix.** The log cannot tell the two apart, but the nodes can. Silence now raises its alarm unless the node that took the `ground` logs, 3 s later, that it has heard of nothing since. A node that answered a later report from the air logs that report once it sees the landing. Either is enough, so the alarm survives a lost message or a dead node.
+
+**Cost.** One more write for a drone that is switched off within 3 s of landing, and a byte in each logged report. If that node dies first, the parked drone gets a hazard, as in 89deb96.
+
+**Still open.** If the node that answered the report from the air dies, and none of its messages has arrived, every other node is in the state that a true landing leaves. Only a write for each report would close that, which shows rivals every position. Logging each report near a pad was rejected too: a plan of one volume is all pad, and a drone may land elsewhere. See `provider.TestKnownIssueABounceThatOnlyADeadNodeHeardRaisesNoAlarm`.
+
+**Test.** `provider.TestSilenceRaisesAnAlarmUnlessTheLastReportIsFromTheGround`, `index.TestAGroundThatWasHeldUpSilencesNoAlarm`.
