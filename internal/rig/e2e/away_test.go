@@ -34,7 +34,8 @@ func TestANodeCatchesUpAfterEveryOtherKeyHasChanged(t *testing.T) {
 				airpact(t, "charter", "rotate-key", "--dir", filepath.Dir(n.Dir), n.Name)
 				file(t, clients[n.Provider], len(dirs))
 			}
-			airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", signedAmendment(t, dirs[:3], "--remove", p.Nodes[3].Provider))
+			removal := signedAmendment(t, dirs[:3], "--remove", p.Nodes[3].Provider)
+			require.Contains(t, airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", removal), "is in force")
 			p.Nodes[3].Kill()
 			var last *client.Flight
 			for i := range 300 { // enough to compact the log
