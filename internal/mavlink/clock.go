@@ -23,6 +23,8 @@ const (
 type clock struct {
 	booted time.Time // Zero until a timely SYSTEM_TIME has come.
 	latest time.Time // The date of the latest SYSTEM_TIME that was taken.
+	// origin is when that arrived, less its time since boot.
+	origin time.Time
 	// drift is how far the autopilot's clock is behind its receiver's. It is zero unless fixes are stamped in UTC.
 	drift time.Duration
 	// newest is the latest stamp of a position since this boot.
@@ -36,7 +38,7 @@ type mark struct {
 	sequence      byte
 }
 
-func (c *clock) set(date, booted time.Time) {
+func (c *clock) set(date, booted, now time.Time) {
 	if !date.After(c.latest) {
 		return
 	}
@@ -49,6 +51,12 @@ func (c *clock) set(date, booted time.Time) {
 	case step > clockStep:
 		c.booted = booted
 	}
+	c.origin = now.Add(-date.Sub(booted))
+}
+
+// keepsPace reports whether a time since boot is what this clock's autopilot would be sending now.
+func (c *clock) keepsPace(sinceBoot time.Duration, now time.Time) bool {
+	return (now.Sub(c.origin) - sinceBoot).Abs() <= clockStep
 }
 
 // correct learns the drift from a position that closely follows a fix in UTC.

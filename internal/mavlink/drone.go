@@ -68,13 +68,14 @@ type drone struct {
 func newDrone() *drone { return &drone{heard: map[uint32]arrivals{}} }
 
 func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
+	d.identity.twins.frames.hear(sequence, now)
 	switch m := m.(type) {
 	case *common.MessageSystemTime:
 		date := time.UnixMicro(int64(m.TimeUnixUsec))
 		booted := date.Add(-milliseconds(m.TimeBootMs))
 		credible := timely(date.Add(-maxDrift), now) || timely(date.Add(maxDrift), now)
 		if credible && d.identity.followsClock(&d.clock, date, booted, now) {
-			d.clock.set(date, booted)
+			d.clock.set(date, booted, now)
 		}
 	case *common.MessageGpsRawInt:
 		d.hearFix(m, sequence, now)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
-
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
@@ -50,17 +48,4 @@ func TestKnownIssueANearSparePassesForTheDroneAtFirst(t *testing.T) {
 		r.reports = nil // The rig would fail the test for them.
 	})
 	known.Issue(t, kept, "a parked spare's place was reported as that of the drone in the air")
-}
-
-func TestKnownIssueOneDroneWithAnUnsteadyClockPassesForTwo(t *testing.T) {
-	var kept bool
-	simulate(t, func(r *rig) {
-		r.run(Bridge{})
-		r.alter = changing(func(m *common.MessageSystemTime) { m.TimeUnixUsec += uint64(r.steps%2) * 400_000 })
-		r.takeOff()
-		r.land()
-		r.stay(15)
-		kept = r.declarations == 0
-	})
-	known.Issue(t, kept, "a lone drone whose dates jittered by 0.4 s went unreported, and was declared")
 }

@@ -34,6 +34,22 @@ type twins struct {
 	// turns has the last three times at which heartbeats changed between armed and disarmed, the earliest first. One short hop gives two.
 	turns  [3]time.Time
 	second secondClock
+	frames frameCount
+}
+
+// frameCount follows the numbers of frames. One autopilot numbers all its frames in one
+// series, however its dates jitter. Two have a series each, so going from one to the other and back goes backwards once.
+type frameCount struct {
+	last byte
+	// brokeAt is when a number last failed to follow the one before.
+	brokeAt time.Time
+}
+
+func (c *frameCount) hear(sequence byte, now time.Time) {
+	if int8(sequence-c.last) <= 0 {
+		c.brokeAt = now
+	}
+	c.last = sequence
 }
 
 // secondClock is a run of SYSTEM_TIME that puts the boot a few seconds from where the drone's clock does.
@@ -60,6 +76,7 @@ func (t *twins) settle(mayHaveFlown, fliesAlone bool, now time.Time) {
 
 // clockWasSet reports whether a boot time a few seconds from c's is the same autopilot's.
 // A PX4 that sets its clock gives one such step. Twins' clocks both go on, by turns.
+// So do one clock's dates if they jitter, but twins also differ in their frames' numbers and their time since boot.
 func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
 	switch s := &t.second; {
 	case booted.Sub(s.booted).Abs() > clockJitter, date.Sub(s.date) > maxAge:
@@ -67,8 +84,10 @@ func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
 	case !date.After(s.date): // A repeat.
 		return false
 	case c.latest.After(s.firstDate):
+		if !t.frames.brokeAt.Before(s.aloneSince) && !c.keepsPace(date.Sub(booted), now) {
+			t.show(now)
+		}
 		s.firstDate, s.aloneSince = c.latest, now
-		t.show(now)
 	}
 	t.second.date = date
 	return now.Sub(t.second.aloneSince) >= correctedAfter
