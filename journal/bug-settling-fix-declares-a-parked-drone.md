@@ -10,6 +10,6 @@
 
 **Cost.** A fix that leaps over 200 m and back, just as its drone is armed, still looks like two drones.
 
-**Still open.** One drone whose `SYSTEM_TIME` jitters by 0.4 s passes for two as well. Allowing 1 s of jitter was tried. A spare's place was then reported as the drone's in 22 of 132 cases, up from 14, so it was not kept. `TestKnownIssueOneDroneWithAnUnsteadyClockPassesForTwo` shows the bug.
+A [clock that jitters](bug-unsteady-clock-passes-for-twins.md) passed for two drones as well.
 
 **Test.** `TestAFixThatSettlesOnThePadIsNoSecondDrone`.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
@@ -48,4 +50,17 @@ func TestKnownIssueANearSparePassesForTheDroneAtFirst(t *testing.T) {
 		r.reports = nil // The rig would fail the test for them.
 	})
 	known.Issue(t, kept, "a parked spare's place was reported as that of the drone in the air")
+}
+
+func TestKnownIssueAnUnsteadyClockOnALinkThatReordersPassesForTwo(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.alter = changing(func(m *common.MessageSystemTime) { m.TimeUnixUsec += uint64(r.steps%2) * 1_000_000 })
+		r.delays = func() []int { return []int{2 * (r.steps % 2)} }
+		r.takeOff()
+		r.stay(15)
+		kept = r.declarations == 0
+	})
+	known.Issue(t, kept, "a lone drone went unreported, and was declared")
 }

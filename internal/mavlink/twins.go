@@ -35,6 +35,8 @@ type twins struct {
 	turns  [3]time.Time
 	second secondClock
 	frames frameCount
+	// jitter is the most that dates have moved the boot, while the time since boot kept pace.
+	jitter time.Duration
 }
 
 // frameCount follows the numbers of frames. One autopilot numbers all its frames in one
@@ -78,13 +80,17 @@ func (t *twins) settle(mayHaveFlown, fliesAlone bool, now time.Time) {
 // A PX4 that sets its clock gives one such step. Twins' clocks both go on, by turns.
 // So do one clock's dates if they jitter, but twins also differ in their frames' numbers and their time since boot.
 func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
+	apart := booted.Sub(c.booted).Abs()
+	if c.keepsPace(date.Sub(booted), now) && apart < fixLag {
+		t.jitter = max(t.jitter, apart)
+	}
 	switch s := &t.second; {
 	case booted.Sub(s.booted).Abs() > clockJitter, date.Sub(s.date) > maxAge:
 		*s = secondClock{booted: booted, firstDate: c.latest, aloneSince: now}
 	case !date.After(s.date): // A repeat.
 		return false
 	case c.latest.After(s.firstDate):
-		if !t.frames.brokeAt.Before(s.aloneSince) && !c.keepsPace(date.Sub(booted), now) {
+		if !t.frames.brokeAt.Before(s.aloneSince) && apart > t.jitter+clockJitter {
 			t.show(now)
 		}
 		s.firstDate, s.aloneSince = c.latest, now
