@@ -11,3 +11,5 @@
 **Cost:** If three machines sleep and only one's clock is corrected, the other two take a credential that expired meanwhile, until a second clock is. A clock that *restarts* fast still holds up its rivals unless it is [unset](unset-clocks.md), since that is the log of two clocks that stood still: `TestKnownIssueAClockThatRestartsFastHoldsUpItsRivals`.
 
 **Test:** `index.TestALoneStepHoldsUpOnlyWhatMeetsAPlaceFromBeforeIt`, `index.TestALoneStepStillProtectsAnIntentInTheAir`, `provider.TestOneClockThatJumpsShutsOutNoRivalsOperator`.
+
+**The case still failed once in 12 runs.** A step was lone only if four clocks had agreed with each running one, at one of that clock's own readings. The case restarts the third provider just before it kills two others, so now and then no such reading came. From pool version 5 any reading bears out all the clocks that agree, and two that are borne out vouch for a third. See `index.TestAClockThatTwoOthersBearOutMakesALoneStep`.

@@ -68,7 +68,7 @@ type watch struct {
 	counted int64
 	// stepped is how far its clock has been set ahead under a running stopwatch. It is zero while the clock agrees with the present.
 	stepped int64
-	// borneOut says that a quorum of clocks has agreed with this one since its stopwatch started.
+	// borneOut says that a quorum of clocks has agreed with this one since its stopwatch started, or two clocks that are borne out.
 	// Until then the clock may have started slow, so a step ahead may be its correction, and does not count as stepped.
 	borneOut bool
 	// syncedAt is the run time of its last reading that was Synced. It is zero if there is none within daemonPatience.

@@ -10,7 +10,9 @@ import (
 )
 
 // guardEnds is when a place stops blocking, for a command of the traffic's.
-func guardEnds(p pool) int64 { return p.state.Load().latestPossible() + 75*second }
+func guardEnds(p pool) int64 {
+	return (p.LatestPossible() + 80*second - 1) / (5 * second) * (5 * second)
+}
 
 // drones returns a hazard for each place of another flight that its plan is not sure to hold. Observers are not told of places.
 func (m model) drones(p pool, self ID) (shown []*Entry) {
@@ -20,7 +22,7 @@ func (m model) drones(p pool, self ID) (shown []*Entry) {
 			id = e.Flight
 		}
 		for _, place := range e.Places {
-			if booked := place.since <= p.Now() && guardEnds(p)-70*second < place.due; booked || id == self || place.begins > p.RunTime() {
+			if booked := place.since <= p.Now() && p.LatestPossible()+5*second < place.due; booked || id == self || place.begins > p.RunTime() {
 				continue
 			}
 			volumes := place.Space.Volumes()
@@ -48,7 +50,7 @@ func (m model) dronesAgainst(p pool, self ID, next *geo.Plan) []*Entry {
 func (m model) leastDelay(p pool, c *Commit) (least int64) {
 	for _, v := range c.Plan.Volumes() {
 		if len(m.dronesAgainst(p, c.ID, plan(v))) > 0 {
-			least = max(least, (guardEnds(p)-v.Start)/(5*second)*5*second+5*second)
+			least = max(least, guardEnds(p)-v.Start)
 		}
 	}
 	return least

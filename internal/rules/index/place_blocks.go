@@ -147,6 +147,14 @@ func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest 
 	return t
 }
 
+// guardEnds is when places stop blocking. It moves in steps, so that it is mostly the same when a command is sent again.
+func (t *placeTest) guardEnds() int64 {
+	if t.version < 5 {
+		return t.by + placeGuard
+	}
+	return (t.by + placeGuard + AnswerTime - 1) / AnswerTime * AnswerTime
+}
+
 func (t *placeTest) booked(p *Place) bool { return p.since <= t.come && t.by < p.due }
 
 // mayBlock reports whether volume j of a place blocks a volume that overlaps it. No plan holds a fringe, so that blocks even in a booked place.
@@ -198,7 +206,7 @@ func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
 
 // isGuarded reports whether a volume has some of the time for which a place blocks.
 func (t *placeTest) isGuarded(mine geo.Extent) bool {
-	return mine.End > t.now && mine.Start < t.by+placeGuard
+	return mine.End > t.now && mine.Start < t.guardEnds()
 }
 
 // isBeside reports whether volume j of the place meets the box and the heights of volume i of a plan.
@@ -240,7 +248,7 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 	}
 	kept := func(pair placePair) bool {
 		shared, theirs := p.Extent(pair.i), pair.Space.Extent(pair.j)
-		shared.Start, shared.End = max(shared.Start, t.now), min(shared.End, t.by+placeGuard)
+		shared.Start, shared.End = max(shared.Start, t.now), min(shared.End, t.guardEnds())
 		shared.FloorM, shared.CeilingM = max(shared.FloorM, theirs.FloorM), min(shared.CeilingM, theirs.CeilingM)
 		return k != nil && k.extentHeldFrom(t.now, shared, pair.i, pair.Space, pair.j, &budget, m) == t.now
 	}
@@ -251,7 +259,7 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 		if !m.Over() && passes(pair) && !m.Over() {
 			continue
 		}
-		b.delay = max(b.delay, t.by+placeGuard-p.Extent(pair.i).Start)
+		b.delay = max(b.delay, t.guardEnds()-p.Extent(pair.i).Start)
 		if n := len(b.places); n == 0 || n < maxPlacesShown && b.places[n-1].Flight != pair.flight {
 			b.places = append(b.places, t.shown(pair.placed))
 		}
@@ -280,7 +288,7 @@ func (t *placeTest) blocksBy(sh *shape, by int64, before uint64) bool {
 
 // shown returns a place as a hazard that lasts for as long as it blocks.
 func (t *placeTest) shown(p placed) *Entry {
-	until := t.by + placeGuard
+	until := t.guardEnds()
 	token := newToken(p.flight, math.MaxUint64)
 	return &Entry{
 		ID: NewID(token[:]), Kind: Hazard, State: Nonconforming, Drawing: asPlace, Owner: p.owner, Custodian: p.owner, Token: token, Version: 1,
@@ -288,13 +296,16 @@ func (t *placeTest) shown(p placed) *Entry {
 	}
 }
 
-// bar tells a survey up to which delay places block its plan. That is rounded up, so that it is still
-// the same when a command is sent again. A survey that was made with another must be made afresh.
+// bar tells a survey up to which delay places block its plan. A survey that was made with another must be made afresh.
 // barred is the delay up to which something else does.
 func (t *placeTest) bar(v *survey, barred int64) {
 	if t.places.count.Load() > 0 {
-		if delay := t.against(v.firstShape()).delay; delay > 0 {
+		switch delay := t.against(v.firstShape()).delay; {
+		case delay <= 0:
+		case t.version < 5:
 			barred = max(barred, (v.from+delay)/AnswerTime*AnswerTime+AnswerTime)
+		default:
+			barred = max(barred, v.from+delay)
 		}
 	}
 	if barred != v.barred {

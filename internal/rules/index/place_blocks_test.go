@@ -78,3 +78,19 @@ func TestACrowdOfDronesMakesNoPlanInvalid(t *testing.T) {
 		require.Equal(t, gated, len(v.Conflicts) > 0)
 	})
 }
+
+func TestAWindowBehindAPlaceGetsTheEarliestDelayThatAFilingWould(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		p.lingering()
+		p.tick(21 * second)
+		const asked = 22*second + 345
+		after := func(delay int64) *Commit { return flight("next", pad(asked+delay, asked+delay+minute)) }
+		granted := p.file("b", after(0).with(func(c *Commit) { c.ID, c.Window = flight("window", pad(0, 1)).ID, hour }))
+		p.must(Done, "b", &Close{ID: granted.ID, State: Cancelled, Source: FromFlight})
+		start, _ := granted.Plan.Span()
+		delay := start - t0 - asked
+		require.Equal(t, Done, p.Check("b", after(delay)).Outcome)
+		require.Equal(t, gated, p.Check("b", after(delay-1)).Outcome == Refused)
+	})
+}

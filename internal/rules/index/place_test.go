@@ -227,7 +227,7 @@ func TestWindowsAndAdviceAgreeBehindALingeringDrone(t *testing.T) {
 	next := flight("next", pad(20*second, 30*second))
 	delay, found := p.EarliestDelay("b", next)
 	require.True(t, found)
-	require.Equal(t, 80*second, delay)
+	require.Equal(t, 75*second, delay)
 	require.Equal(t, delay, p.Check("b", next.window(hour)).Delay)
 	require.True(t, p.must(Refused, "b", next.window(minute)).WindowFull)
 	granted := p.file("b", next.window(hour))

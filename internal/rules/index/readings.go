@@ -39,10 +39,14 @@ func (s *state) hear(party string, c *Clock) {
 
 	measured := min(recent.ranked(counted).reachedBy(two), clocks.reachedBy(1))
 	// The first provider back from a stop must not make a quorum with readings from before it.
-	together := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).whichAreSet().ranked(reading)
+	unbroken := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).whichAreSet()
+	together := unbroken.ranked(reading)
 	agreed := together.reachedBy(leapQuorum(members))
 	if together.near(c.Now) >= leapQuorum(members) {
 		s.accounts[party].watch.borneOut = true
+	}
+	if s.version() >= 5 {
+		unbroken.bearOut(t.earliest, leapQuorum(members))
 	}
 	if t.now == 0 {
 		agreed = t.wanted // A new pool has nothing to free.
@@ -67,6 +71,21 @@ func (s *state) hear(party string, c *Clock) {
 		latest, utmost = max(latest, t.latest), max(utmost, t.utmost)
 	}
 	t.latest, t.utmost = latest, utmost
+}
+
+// bearOut marks every clock that reads the earliest possible time, if a quorum do, or two that a quorum has borne out.
+// Otherwise a provider that restarts just as two others go down could later shut out its rivals with one step of its clock.
+func (ws watches) bearOut(earliest int64, quorum int) {
+	right := slices.DeleteFunc(slices.Clone(ws), func(w *watch) bool { return max(reading(w)-earliest, earliest-reading(w)) > ClockLead })
+	witnesses := 0
+	for _, w := range right {
+		if w.borneOut {
+			witnesses++
+		}
+	}
+	for _, w := range right {
+		w.borneOut = w.borneOut || witnesses >= 2 || len(right) >= quorum
+	}
 }
 
 // take makes c the provider's latest reading.

@@ -83,6 +83,18 @@ func TestALoneStepHoldsUpOnlyWhatMeetsAPlaceFromBeforeIt(t *testing.T) {
 	})
 }
 
+func TestAClockThatTwoOthersBearOutMakesALoneStep(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		s := newSeats(t, version)
+		s.stop("d", "e")
+		s.start("c")
+		s.run(5 * second)
+		s.skew(48*hour, "c")
+		s.run(15 * second)
+		require.Equal(t, gated, s.LatestLikely() < s.truth+second)
+	})
+}
+
 func TestALoneStepStillProtectsAnIntentInTheAir(t *testing.T) {
 	s := newSeats(t)
 	s.intend(Activated, pad(0, 15*minute))
