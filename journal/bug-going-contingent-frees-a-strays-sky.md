@@ -13,3 +13,5 @@
 **Test.** `index.TestAStrayKeepsItsLastSkyUntilAVersionSaysWhereItIs`, `index.TestAStraysNextVolumeEndsWithoutFreeingTheOneBefore`.
 
 **What a test of the fix found.** A volume that had over 10 s to run was still freed by a version whose only new volume lay ahead. It is now kept for five minutes too, as it is if the new one only shrinks it. See `TestAVolumeThatHasYetToBeginFreesNoneOfAStraysSky`.
+
+**A second test of the fix found two more.** A volume that ended within 10 s counted as held by any version, so it was freed. Now the next version must hold its end, and a new volume frees nothing until 2 s before it begins. And a volume that narrowed the old one did not count as new, so the whole old one stayed closed for five minutes. See `index.TestAStraysLastSecondsAreKeptThroughAVersionThatLacksThem` and `index.TestAStraysNarrowerVolumeSaysWhereItIs`.

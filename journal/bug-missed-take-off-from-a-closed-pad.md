@@ -23,3 +23,5 @@ An activated flight that never reports still counts as having left, since nothin
 **What a test of the fix found.** A drone that stopped at the far end of a long first volume passed for one that had not left, so its plan was postponed. It must now be on a pad, and never have reported from the air. Only the lowest volume of a climb was searched, and now the whole column is. A plan that was granted without its past lost its pad, so the flight now keeps that. See `TestAStopOnTheWayPostponesNoFlight` and `TestAPadIsClosedAtAnyHeightOfItsClimbEvenOnceThatIsCutOff`.
 
 Keeping the pad adds a byte to each flight. It was first stored beside a flight's places, which a snapshot leaves out until it is activated. The test's reload caught that.
+
+**A second test of the fix found three more ways off a closed pad.** A postponed flight's activation skipped the check once its plan had begun, so now only a report from the air spares it. A change that sent the stored volumes back forgot the pad that had been cut off, which now lasts while the plans begin alike. And a cut pad lacked the heights of the climb that ran out later. See `index.TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` and `index.TestACutPadOutlastsAChangeAndHasTheRestOfItsClimb`.

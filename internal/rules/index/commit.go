@@ -316,7 +316,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	}
 	if f.survey != nil {
 		e.Delay, e.Alternative = f.survey.delay, uint8(f.alternative)
-		e.cutPad = f.cutPad(s)
+		e.cutPad = f.cutPad(s, old)
 	}
 	if f.Source == FromFlight && !s.former.Load() {
 		e.Seal, e.PlannedOn = f.Seal, f.Basis

@@ -119,3 +119,25 @@ func TestAVolumeThatHasYetToBeginFreesNoneOfAStraysSky(t *testing.T) {
 	s.goContingent(pad(0, 30*minute), disc(3000, 2000, 30, minute, 3*minute))
 	require.True(t, s.refusesAt(2000, 2000))
 }
+
+func TestAStraysLastSecondsAreKeptThroughAVersionThatLacksThem(t *testing.T) {
+	for _, ahead := range []int64{8 * second, minute} {
+		for _, route := range [][]geo.Volume{nil, {pad(0, 30*minute)}} {
+			s := newSeats(t)
+			s.activeIntent(0, 30*minute)
+			s.goContingent(append(route, disc(2000, 2000, 30, 0, 9*second))...)
+			s.goContingent(disc(3000, 2000, 30, ahead, 30*minute))
+			s.must(Refused, "b", s.fresh(flight("rival", disc(2000, 2000, 5, 0, 7*second))))
+		}
+	}
+}
+
+func TestAStraysNarrowerVolumeSaysWhereItIs(t *testing.T) {
+	s := newSeats(t)
+	s.activeIntent(0, 30*minute)
+	s.goContingent(pad(0, 30*minute), disc(2000, 2000, 500, 0, minute))
+	s.goContingent(disc(1000, 1000, 5, 0, 30*minute), disc(2000, 2000, 500, 0, 50*second))
+	s.goContingent(disc(1000, 1000, 5, 0, 30*minute), disc(2000, 2000, 50, 0, 50*second))
+	require.True(t, s.refusesAt(2000, 2000))
+	require.False(t, s.refusesAt(2400, 2000))
+}

@@ -76,7 +76,13 @@ func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
 	}
 	rest := withoutPast(e.Plan, now)
 	flags := m.overlapping(e.ID, rest, func(o *Entry) bool { return o.Kind != Reservation || o.Priority >= e.Priority })
-	flags = append(flags, m.closingPad(p, &Commit{ID: e.ID}, e.planWithPad())...)
+	withPad := e.Plan
+	if e.cutPad != nil {
+		withPad = plan(append(e.cutPad.Volumes(), e.Plan.Volumes()...)...)
+	}
+	if !e.hasFlown() {
+		flags = append(flags, m.overMissedPad(p, e.ID, withPad)...)
+	}
 	drones := slices.ContainsFunc(m.drones(p, e.ID), func(o *Entry) bool { return bruteOverlap(rest, o.Plan) })
 	require.Equal(t, len(flags) > 0 || drones, v.Outcome == Refused)
 }

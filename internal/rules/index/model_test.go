@@ -100,16 +100,20 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan) []*Entry {
 
 // closingPad lists the restrictions that are now over the pad of a waiting flight whose take-off is over.
 func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
-	first := whole.Volume(firstVolume(whole))
-	switch {
-	case p.PoolVersion() < 5, c.Source != FromFlight, p.Get(c.ID).mayHaveLeft(p.Present()):
-		return nil
-	case first.End > p.Now(), !isSmall(whole, firstVolume(whole)):
+	if c.Source != FromFlight || p.Get(c.ID).mayHaveLeft(p.Present()) {
 		return nil
 	}
-	first, _ = missedPad(whole, p.Now())
+	return m.overMissedPad(p, c.ID, whole)
+}
+
+func (m model) overMissedPad(p pool, self ID, whole *geo.Plan) []*Entry {
+	first := whole.Volume(firstVolume(whole))
+	if p.PoolVersion() < 5 || first.End > p.Now() || !isSmall(whole, firstVolume(whole)) {
+		return nil
+	}
+	first, _ = firstPad(whole, nil, p.Now())
 	first.Start, first.End = p.Now(), p.Present()+1
-	return m.overlapping(c.ID, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
+	return m.overlapping(self, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
 }
 
 // expect tries every delay that puts the start of a volume at the end of another, and the least that drones allow.

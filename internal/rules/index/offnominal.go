@@ -146,7 +146,12 @@ func (s *state) droppedBy(old *Entry, next *shape) (dropped []geo.Volume) {
 	if hazard == nil {
 		return nil
 	}
-	held := holder(next.Plan, newShape(hazard.Plan), s.present()+MaxForesight) // Its node may have cut off their past.
+	ends := hazard.Plan.Volumes() // A repeat may have lost its past, so only the end of each must be held.
+	for i, v := range ends {
+		ends[i].Start = max(v.Start, min(v.End-1, s.present()+MaxForesight))
+	}
+	asked, _ := geo.NewPlan(ends)
+	held := holder(next.Plan, newShape(cmp.Or(asked, hazard.Plan)), s.clock.now)
 	for i, v := range hazard.Plan.Volumes() {
 		if v.Start <= s.present()+ClockLead && !held(i) {
 			v.Start, v.End = s.clock.now, s.present()+overstayLife
@@ -164,11 +169,27 @@ func (s *state) offNominalOf(e *Entry) *Entry {
 	return s.hazardOf(e.ID, e.Owner).entry
 }
 
-// saysWhereDroneIs reports whether an intent's next version has a volume that has begun, and that the old one lacks.
+// saysWhereDroneIs reports whether an intent's next version has a volume that has begun, and is new.
+// One that lies within the old off-nominal sky is new too, unless it only repeats a volume or a part of the route.
 func (s *state) saysWhereDroneIs(old *Entry, next *shape) bool {
-	held := holder(s.whole(old), next, s.clock.now)
+	whole := s.whole(old)
+	held, onRoute := holder(whole, next, s.clock.now), holder(old.Plan, next, s.clock.now)
+	alike, budget := byBox(whole), keepBudget
+	repeats := func(i int) bool {
+		is, others := next.Plan.Extent(i), alike[next.Plan.Box(i)]
+		budget -= len(others)
+		return budget < 0 || slices.ContainsFunc(others, func(n int) bool {
+			was := whole.Extent(n)
+			return was.FloorM == is.FloorM && was.CeilingM == is.CeilingM && geo.SameOutline(whole, n, next.Plan, i)
+		})
+	}
 	for i := range next.Plan.Len() {
-		if next.Plan.Extent(i).Start <= s.present()+MaxForesight && !held(i) {
+		switch {
+		case next.Plan.Extent(i).Start > s.present()+ClockLead, next.Plan.Extent(i).End <= s.clock.now:
+		case !held(i):
+			return true
+		case repeats(i), old.Kind == Reservation && onRoute(i):
+		default:
 			return true
 		}
 	}

@@ -31,7 +31,7 @@ func (e *Entry) mayHaveLeft(present int64) bool {
 // standsOnItsPad reports whether a drone has only ever said `ground`, and lastly from the pad where its plan begins.
 // One that said so in time for its take-off, and has since been silent for long, may have left as planned.
 func (e *Entry) standsOnItsPad(present int64) bool {
-	if hasFlown := e.heard != 0; e.landing.dated == 0 || hasFlown || e.inTheAir() {
+	if e.landing.dated == 0 || e.hasFlown() || e.inTheAir() {
 		return false
 	}
 	first := firstVolume(e.Plan)
@@ -43,10 +43,13 @@ func (e *Entry) standsOnItsPad(present int64) bool {
 //
 // The past blocks nobody, so such a plan meets nothing at its pad. But its drone would take off there, late and inside the
 // restriction. The search is of one small volume at one instant, so it needs no meter.
-func (s *state) closingPad(flight ID, p *geo.Plan) []*Entry {
+func (s *state) closingPad(flight ID, p *geo.Plan, cut *sketch) []*Entry {
 	now := s.shownNow.Load()
-	pad, missed := missedPad(p, now)
-	if s.version() < 5 || !missed {
+	if s.version() < 5 || cut == nil && takeOffEnds(p) > now {
+		return nil
+	}
+	pad, found := firstPad(p, cut, now)
+	if !found || pad.End > now {
 		return nil
 	}
 	pad.Start, pad.End = now, max(now, s.shownPresent.Load())+1
@@ -58,47 +61,56 @@ func (s *state) closingPad(flight ID, p *geo.Plan) []*Entry {
 	return v.read(s, unmetered()).entries(geo.Always)
 }
 
-// missedPad returns a plan's first pad, if its time is over, with all the heights of the climb that are over too.
-func missedPad(p *geo.Plan, now int64) (pad geo.Volume, missed bool) {
-	first := firstVolume(p)
-	if p.Extent(first).End > now || !mayCopy(p, []int{first}) {
+// firstPad returns the pad where a plan begins, if it has one, with all the heights of the climb that are over. cut is an Entry's cutPad.
+func firstPad(p *geo.Plan, cut *sketch, now int64) (pad geo.Volume, found bool) {
+	in, first := p, firstVolume(p)
+	if cut != nil {
+		in, first = cut.Plan, 0
+	}
+	if !mayCopy(in, []int{first}) {
 		return pad, false
 	}
-	pad = p.Volume(first)
+	pad = in.Volume(first)
 	for i := range p.Len() {
-		if other := p.Extent(i); other.End <= now && geo.SameOutline(p, i, p, first) {
+		if other := p.Extent(i); other.End <= now && geo.SameOutline(p, i, in, first) {
 			pad.FloorM, pad.CeilingM = min(pad.FloorM, other.FloorM), max(pad.CeilingM, other.CeilingM)
 		}
 	}
 	return pad, true
 }
 
-// cutPad returns the pad that a waiting flight's plan has lost with its past, or nil. Its activation must still be checked there.
-func (f *filing) cutPad(s *state) *sketch {
-	waits := f.Source == FromFlight && !f.survey.rivalry.underWay
-	if s.version() < 5 || !waits || f.granted == f.survey.shape {
+// cutPad returns the pad of a waiting flight whose plan has lost its past, or nil. Its activation must still be checked there.
+// That holds for as long as its plans begin as the cut one did. old may be nil.
+func (f *filing) cutPad(s *state, old *Entry) *sketch {
+	asked := f.survey.shape.Plan
+	switch {
+	case s.version() < 5, f.Source != FromFlight:
+		return nil
+	case old != nil && old.inTheAir():
 		return nil
 	}
-	if pad, missed := missedPad(f.survey.shape.Plan, s.shownNow.Load()); missed {
+	var cut *sketch
+	if old != nil && old.cutPad != nil && geo.SameOutline(old.Plan, firstVolume(old.Plan), asked, firstVolume(asked)) {
+		cut = old.cutPad
+	}
+	if f.granted == f.survey.shape {
+		return cut
+	}
+	if pad, found := firstPad(asked, cut, s.shownNow.Load()); found {
 		return sketchOf([]geo.Volume{pad})
 	}
 	return nil
 }
 
-// planWithPad returns a plan that begins with the flight's pad.
-func (e *Entry) planWithPad() *geo.Plan {
-	if e.cutPad != nil {
-		return e.cutPad.Plan
-	}
-	return e.Plan
-}
+// hasFlown reports whether a flight's drone has ever reported from the air.
+func (e *Entry) hasFlown() bool { return e.heard != 0 }
 
 // closingPad is that of a commit's plan. Raw reservations and standard intents have no take-off that the index knows of.
 func (c *Commit) closingPad(s *state, r *request, p *geo.Plan) []*Entry {
 	if c.Source != FromFlight || r.rivalry.underWay {
 		return nil
 	}
-	return s.closingPad(r.self, p)
+	return s.closingPad(r.self, p, nil)
 }
 
 // delayFromClosedPad returns the delay below which a survey's take-off is over, if its pad is closed. Otherwise it returns zero.

@@ -181,3 +181,39 @@ func TestAPadIsClosedAtAnyHeightOfItsClimbEvenOnceThatIsCutOff(t *testing.T) {
 	p.must(Refused, "a", late.over(f))
 	require.NoError(t, p.Verify())
 }
+
+func TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown(t *testing.T) {
+	for hasFlown, want := range map[bool]Outcome{false: Refused, true: Repeated} {
+		p := newPool(t)
+		f := p.fly("a", flight("order", pad(0, hour)))
+		if hasFlown {
+			p.hover(f, 1000)
+		}
+		p.tick(20 * second)
+		if hasFlown {
+			p.report(f, 1000, 0, 20*second, true)
+		}
+		p.must(Done, "a", delivery().over(f))
+		p.tick(minute)
+		p.file("a", restriction("fire", pad(minute, hour)))
+		p.must(want, "a", &Activate{ID: f.ID})
+	}
+}
+
+func TestACutPadOutlastsAChangeAndHasTheRestOfItsClimb(t *testing.T) {
+	for _, changes := range []bool{false, true} {
+		p, climb, overhead := newPool(t), pad(5*second, 90*second), pad(2*minute, hour)
+		climb.FloorM, climb.CeilingM = 100, 200
+		p.file("b", flight("earlier", pad(0, 10*second), disc(9000, 1000, 30, 0, hour)))
+		p.tick(minute)
+		f := p.file("a", flight("order", append(delivery().Plan.Volumes(), climb)...))
+		if changes {
+			p.must(Done, "a", flight("order", f.Plan.Volumes()...).over(f))
+		} else {
+			overhead.FloorM, overhead.CeilingM = 150, 900
+		}
+		p.tick(2 * minute)
+		p.file("a", restriction("fire", overhead))
+		p.must(Refused, "a", &Activate{ID: f.ID})
+	}
+}
