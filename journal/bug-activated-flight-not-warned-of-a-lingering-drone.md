@@ -19,3 +19,5 @@
 **Test.** Those of `index/linger_test.go`.
 
 **What a test of the fix found.** A report that came 35 s late put the end of its volumes off by as much. A place now notes how late it came. The silence still counts from the last report that the place can stand for, so such a warning can take 21 s.
+
+**A second test of the fix** found that a report which came 12 s late, in its volume's last 21 s, still put the warning off by 12 s. Its place stood for later reports, so the log could not show silence. It now stands for that much less, which costs a drone whose reports are late as many more seconds of writes at each volume's end. See `index.TestALateReportNearItsVolumesEndPutsOffNoWarningAndRaisesNone`.

@@ -13,3 +13,5 @@
 **Still open.** If the node that answered the report from the air dies, and none of its messages has arrived, every other node is in the state that a true landing leaves. Only a write for each report would close that, which shows rivals every position. Logging each report near a pad was rejected too: a plan of one volume is all pad, and a drone may land elsewhere. See `provider.TestKnownIssueABounceThatOnlyADeadNodeHeardRaisesNoAlarm`.
 
 **Test.** `provider.TestSilenceRaisesAnAlarmUnlessTheLastReportIsFromTheGround`, `index.TestAGroundThatWasHeldUpSilencesNoAlarm`.
+
+**A landing that was held up** raised a false alarm, as when its node was paused for 9 s. A node of the flight's owner or custodian now vouches for such a `ground` too, if it has run since that was made. Until some node has spoken, the end of the plan raises no alarm, and silence still does. See `provider.TestAHeldUpLandingIsTheLastWordOnlyAtANodeThatHasHeardAll`.

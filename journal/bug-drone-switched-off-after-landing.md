@@ -16,4 +16,4 @@
 
 **Still open:** its place goes on blocking, and [warns an activated flight](bug-activated-flight-not-warned-of-a-lingering-drone.md) that is due there. A drone that bounced, and whose later report from the air overtook the `ground` and was answered with no write, leaves the same log. Only logging every report would tell them apart, and that takes 1.004 entries for each report against 0.118. See `index.TestKnownIssueADroneThatIsSwitchedOffAsItLandsKeepsItsPlace`.
 
-**What a test of the fix found.** A `ground` that came after eight later reports from the air silenced the alarm too. It now counts as the last word only if the place stands for under 2.5 s after it. See `TestAGroundThatWasHeldUpSilencesNoAlarm`. [A bounce within that time](bug-bounce-silences-the-alarm.md) needed more.
+**What a test of the fix found.** A `ground` that came after eight later reports from the air silenced the alarm too. It now counts as the last word only if [a node says so](bug-bounce-silences-the-alarm.md). See `TestAGroundThatWasHeldUpSilencesNoAlarm`.

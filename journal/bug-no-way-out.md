@@ -15,3 +15,5 @@
 **What a test of the fix found.** The closure was sought only among the plan's flags, so a stray got no way out of one that missed its plan. And a node that had restarted since the report answered 409, where its sibling granted the plan. Such a node now answers 503, if a closure near the drone would refuse the change. Falling back on the drone's place was rejected, since that is too rough to say that it is inside.
 
 A drone whose clock was 20 s slow got none either, so a report's 15 s now allow for how late its place came.
+
+**A second test of the fix** found that a report which came 10 s late, after a prompt one, had only 5 s left. The 15 s now count from when the node heard it. See `provider.TestADroneUnderAHazardMayLandWhereItLastReported`.

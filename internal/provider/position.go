@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -66,7 +67,12 @@ func (at Position) check(now, latest int64) error {
 // Nothing that keeps a drone its sky depends on it.
 type positions struct {
 	mu      sync.Mutex
-	reports map[index.ID]Position
+	reports map[index.ID]heardPosition
+}
+
+type heardPosition struct {
+	Position
+	came time.Time
 }
 
 // notePosition takes in a report, unless it has a later one whose date can be true.
@@ -74,7 +80,7 @@ func (p *Provider) notePosition(id index.ID, at Position) {
 	s, latest := &p.positions, max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro())+index.MaxForesight
 	s.mu.Lock()
 	if was := s.reports[id]; at.Time >= was.Time || was.Time > latest {
-		s.reports[id] = at
+		s.reports[id] = heardPosition{at, time.Now()}
 	}
 	s.mu.Unlock()
 	p.inCustody.moved(id)
@@ -87,7 +93,7 @@ func (s *positions) get(id index.ID) (Position, error) {
 	if !known {
 		return Position{}, failure(http.StatusNotFound, "no_position", "this node has had no position report for the flight")
 	}
-	return at, nil
+	return at.Position, nil
 }
 
 // locate sets a change's Drone, if that needs a way out of a restriction or a hazard.
@@ -96,7 +102,7 @@ func (s *positions) locate(r *index.Reader, provider string, change *index.Commi
 	s.mu.Lock()
 	last := s.reports[change.ID]
 	s.mu.Unlock()
-	if change.Drone = r.Trapped(change.ID, last.exact()); r.NeedsPosition(provider, change, last.Time) {
+	if change.Drone = r.Trapped(change.ID, last.exact(), time.Since(last.came).Microseconds()); r.NeedsPosition(provider, change, last.Time) {
 		return failure(http.StatusServiceUnavailable, "no_position", "this node has missed the drone's last report: try another node, or report again")
 	}
 	return nil
@@ -105,7 +111,7 @@ func (s *positions) locate(r *index.Reader, provider string, change *index.Commi
 func (s *positions) keep(wanted func(index.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.reports, func(id index.ID, _ Position) bool { return !wanted(id) })
+	maps.DeleteFunc(s.reports, func(id index.ID, _ heardPosition) bool { return !wanted(id) })
 }
 
 // follows reports whether a flight is in the air and this provider answers for it.

@@ -151,8 +151,8 @@ func New(config Config) (*Provider, error) {
 		steps: config.Steps, network: newPacedNetwork(config.Network), clock: config.Now, synced: config.Synced, logger: config.Logger,
 	}
 	p.News = news.NewRoom(newsSource{p})
-	p.lastWords.words = map[index.ID]lastWord{}
-	p.positions.reports = map[index.ID]Position{}
+	p.lastWords.words, p.lastWords.since = map[index.ID]lastWord{}, time.Now()
+	p.positions.reports = map[index.ID]heardPosition{}
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}

@@ -23,6 +23,8 @@ const (
 
 // lastWords holds the latest report of each flight that this node has lately answered.
 type lastWords struct {
+	// since is when the node started.
+	since time.Time
 	mu    sync.Mutex
 	words map[index.ID]lastWord
 }
@@ -65,7 +67,9 @@ func (l *lastWords) log(p *Provider) {
 		if shared, _ := p.positions.get(id); r.OnGround && shared.Time > r.Time {
 			continue
 		}
-		if sight := p.index.JudgeLastWord(e, r.exact()); sight != nil {
+		started := p.index.LatestPossible() - time.Since(l.since).Microseconds()
+		heardAll := answersFor(p.id, e) && started+index.ReportLead < r.Time
+		if sight := p.index.JudgeLastWord(e, r.exact(), heardAll); sight != nil {
 			if p.index.NeedsProof(p.id, e) {
 				sight.Proof = index.ProvePass(r.pass, id, p.id)
 			}

@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,36 @@ func TestSilenceRaisesAnAlarmUnlessTheLastReportIsFromTheGround(t *testing.T) {
 		}
 		inPool(t, options{Nodes: 3}, func(w world) {
 			require.Equal(w, bounces, w.touchDown(bounces, w.Node("alpha-2").Kill))
+		})
+	}
+}
+
+func TestAHeldUpLandingIsTheLastWordOnlyAtANodeThatHasHeardAll(t *testing.T) {
+	for _, story := range []string{"landed", "flew on", "flew on before a restart", "flew on before its provider died"} {
+		inPool(t, options{Providers: 5}, func(w world) {
+			a := w.Node("alpha-1")
+			f := w.launch(a, w.plan(0, 30*time.Second, 0.01))
+			w.wait(8 * time.Second)
+			w.report(a, at(0.01))
+			w.wait(time.Second)
+			ground := at(0.01)
+			ground.OnGround = true
+			if w.wait(5 * time.Second); story != "landed" {
+				w.report(a, at(0.01))
+			}
+			if strings.Contains(story, "before") {
+				a.Kill()
+			}
+			if strings.Contains(story, "restart") {
+				a.Restart(w)
+			}
+			w.until(29 * time.Second)
+			if strings.Contains(story, "died") {
+				a = w.Node("bravo-1")
+			}
+			require.NoError(w, errorOf(a.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, ground)))
+			w.wait(time.Minute)
+			require.Equal(w, story != "landed", len(a.Index.Hazards(f.Entry.ID)) > 0, story)
 		})
 	}
 }

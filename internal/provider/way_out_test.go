@@ -32,7 +32,11 @@ func TestADroneUnderAHazardMayLandWhereItLastReported(t *testing.T) {
 		w.report(a, at(0.01))
 		a.ForgetPositions()
 		w.refused(http.StatusServiceUnavailable, a, operator, "f", landing(0.01))
-		w.report(a, at(0.01))
+		w.wait(time.Second)
+		late := at(0.01)
+		w.wait(10 * time.Second)
+		w.report(a, late)
+		w.wait(7 * time.Second) // The 15 s count from its answer.
 		dry, err := a.Check(w.ctx(), operator, "f", landing(0.01))
 		require.NoError(w, err)
 		require.Empty(w, dry.Conflicts)

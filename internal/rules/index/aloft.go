@@ -271,7 +271,8 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 // escalated returns e in the state that time has brought it to.
 func (s *state) escalated(old, e *Entry) *Entry {
 	run, newest := s.runTime(), e.Places.Newest()
-	if e.isAwaited() && (s.soonestPossible() >= e.until || run >= e.heard+LinkLife) {
+	isOverdue := s.soonestPossible() >= e.until && !e.mayBeSwitchedOff()
+	if e.isAwaited() && (isOverdue || run >= e.heard+LinkLife) {
 		e = s.restated(e, Nonconforming)
 	}
 	if old.State == Activated && e.State != Activated {

@@ -57,7 +57,7 @@ func (p pool) switchedOff() *Entry {
 	p.report(f, 1000, 5, 0, false)
 	p.tick(second)
 	p.report(f, 1000, 5, second, true)
-	if last := p.JudgeLastWord(p.Get(f.ID), Report{Point: at(1000, 1000), AltitudeM: 5, Time: t0 + second, OnGround: true}); last != nil {
+	if last := p.JudgeLastWord(p.Get(f.ID), Report{Point: at(1000, 1000), AltitudeM: 5, Time: t0 + second, OnGround: true}, false); last != nil {
 		p.must(Done, "a", last)
 		p.reload()
 	}

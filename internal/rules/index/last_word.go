@@ -7,26 +7,25 @@ package index
 // promptLanding is the longest that a place stands for reports after a `ground` which was not held up on its way.
 const promptLanding = paceSlack + second/2
 
-// mayBeSwitchedOff reports whether an activated flight has a place, and a prompt `ground` since.
+// mayBeSwitchedOff reports whether an activated flight has a place, and a `ground` since.
 func (e *Entry) mayBeSwitchedOff() bool {
 	newest := e.Places.Newest()
-	if e.State != Activated || newest == nil {
-		return false
-	}
-	return e.landing.dated > max(newest.Dated, newest.Through-promptLanding)
+	return e.State == Activated && newest != nil && e.landing.dated > newest.Dated
 }
 
 func (e *Entry) isSwitchedOff() bool { return e.landing.isLast && e.mayBeSwitchedOff() }
 
 // JudgeLastWord is for a report that was answered a while ago, and is the latest that its node knows of. It returns
 // the command that says whether the drone fell silent on the ground or in the air, or nil if the index needs none.
-func (x *Index) JudgeLastWord(e *Entry, r Report) *Sight {
+// heardAll says that the flight's reports are shared with this node, and that it has run since this one was made.
+func (x *Index) JudgeLastWord(e *Entry, r Report, heardAll bool) *Sight {
 	if !e.mayBeSwitchedOff() || e.AwaitsNewPass() {
 		return nil
 	}
 	c, needed := x.Judge(e, r)
 	if c.IsLast = r.OnGround; c.IsLast {
-		needed = !e.landing.isLast
+		isPrompt := e.landing.dated > e.Places.Newest().Through-promptLanding
+		needed = !e.landing.isLast && (heardAll || isPrompt)
 	}
 	if !needed || r.Time < e.landing.dated {
 		return nil

@@ -68,3 +68,19 @@ func TestALateLastReportDoesNotPutOffTheEndOfItsVolume(t *testing.T) {
 	}
 	require.NotEmpty(t, p.Standing(next).Flags)
 }
+
+func TestALateReportNearItsVolumesEndPutsOffNoWarningAndRaisesNone(t *testing.T) {
+	for _, fallsSilent := range []bool{false, true} {
+		p := newPool(t)
+		next := p.fly("b", flight("next", pad(20*second, minute)))
+		f := p.fly("a", flight("f", pad(0, 20*second), disc(1500, 1000, 30, 10*second, hour)))
+		for dated := int64(0); dated < 30*second; dated += second {
+			now := dated + 12*second
+			p.tick(now)
+			require.Equal(t, fallsSilent && now >= 20*second, len(p.Standing(next).Flags) > 0, "after %d s", now/second)
+			if dated == 0 || !fallsSilent {
+				p.report(f, map[bool]float64{true: 1000, false: 1500}[dated < 20*second], 50, dated, false)
+			}
+		}
+	}
+}

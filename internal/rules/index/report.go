@@ -33,6 +33,8 @@ type Report struct {
 	ErrorM, HeightErrorM float64
 	// blur is what the pool's version makes of those. Judge sets it.
 	blur Blur
+	// late is how far the present is past Time, from version 5. Judge sets it too.
+	late int64
 	// GivesBack says that the drone's reports may have cuts, and Cuts are this one's.
 	GivesBack bool
 	Cuts      []Cut
@@ -43,7 +45,7 @@ type Report struct {
 func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	s := x.state.Load()
 	if s.version() >= 5 {
-		r.blur = blurOf(r)
+		r.blur, r.late = blurOf(r), max(0, s.shownPresent.Load()-r.Time)
 	}
 	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}
 	// The plan may have been changed since the report was made, for one that begins at the change, which the present trails.
@@ -138,7 +140,8 @@ func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 		}
 	}
 	own := VolumeAt(plan, r.Point, r.AltitudeM, when) - 1
-	due := min(plan.Extent(own).End, r.Time+stand+renewalLead)
+	// Reports that come late are logged that much sooner, or silence would not show as the volume ends.
+	due := min(plan.Extent(own).End-r.late, r.Time+stand+renewalLead)
 	c.Course, c.Through, c.Volumes = inPlan, max(r.Time, due-renewalLead), []int{own}
 	c.OnPad = e.mayBePad(own) && findPad(e.Plan, func(i int, _ bool) bool { return i == own }) != 0
 	_, c.Until = Unbroken(plan, when)

@@ -39,13 +39,14 @@ func (x *exit) fields(k *codec) {
 	number(k, &x.since)
 }
 
-// Trapped returns a Commit's Drone, given a flight's latest report. It is nil unless the report is recent and puts the drone in a closure.
-func (r *Reader) Trapped(flight ID, last Report) *Fix {
+// Trapped returns a Commit's Drone, given a flight's latest report and how long ago that came.
+// It is nil unless the report is recent and puts the drone in a closure.
+func (r *Reader) Trapped(flight ID, last Report, age int64) *Fix {
 	e, present := r.s.get(flight), r.s.shownPresent.Load()
 	if r.s.version() < 5 || e == nil || last.OnGround {
 		return nil
 	}
-	if place := e.Places.Believed(); place == nil || last.Time < max(place.Dated, present-place.late-recentReport) {
+	if place := e.Places.Believed(); place == nil || last.Time < place.Dated || age > recentReport {
 		return nil
 	}
 	if !slices.ContainsFunc(r.closuresAt(flight, last, present), func(closure *Entry) bool { return r.hasComeOver(closure, e) }) {

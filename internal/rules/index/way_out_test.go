@@ -36,7 +36,7 @@ func corridor(xM, headingDeg, lengthM float64, start int64) (volumes []geo.Volum
 // turn makes the change that a node would, for a drone that it has just heard from.
 func (p pool) turn(f *Entry, xM float64, volumes ...geo.Volume) *Commit {
 	c := flight("f", volumes...).over(p.Get(f.ID))
-	c.Drone = p.Reader(context.Background()).Trapped(f.ID, Report{Point: at(xM, 1000), AltitudeM: 50, Time: p.Present()})
+	c.Drone = p.Reader(context.Background()).Trapped(f.ID, Report{Point: at(xM, 1000), AltitudeM: 50, Time: p.Present()}, 0)
 	c.Key = p.Key(c)
 	return c
 }
@@ -164,7 +164,7 @@ func TestAWayOutCountsAReportsAgeFromItsArrival(t *testing.T) {
 	p.report(f, 1000, 50, -20*second, false)
 	for _, waited := range []int64{15 * second, 16 * second} {
 		p.tick(waited)
-		drone := p.Reader(t.Context()).Trapped(f.ID, Report{Point: at(1000, 1000), AltitudeM: 50, Time: t0 - 20*second})
+		drone := p.Reader(t.Context()).Trapped(f.ID, Report{Point: at(1000, 1000), AltitudeM: 50, Time: t0 - 20*second}, p.Present()-t0)
 		require.Equal(t, waited == 15*second, drone != nil)
 	}
 }
