@@ -25,3 +25,5 @@ An activated flight that never reports still counts as having left, since nothin
 Keeping the pad adds a byte to each flight. It was first stored beside a flight's places, which a snapshot leaves out until it is activated. The test's reload caught that.
 
 **A second test of the fix found three more ways off a closed pad.** A postponed flight's activation skipped the check once its plan had begun, so now only a report from the air spares it. A change that sent the stored volumes back forgot the pad that had been cut off, which now lasts while the plans begin alike. And a cut pad lacked the heights of the climb that ran out later. See `index.TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` and `index.TestACutPadOutlastsAChangeAndHasTheRestOfItsClimb`.
+
+**The checker excused too much for this rule.** It now catches such a refusal of an activated flight's change unless the drone may stand on its pad, of a drone that has flown, for a pad that the flight has given up, and before version 5. It catches one by a restriction that ended 20 s ago, if the pool was sound meanwhile. In a fault, pool time may truly trail by more. `TestPlantedFaults` has a case for each.

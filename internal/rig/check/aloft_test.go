@@ -51,6 +51,23 @@ func (s *script) report(x float64, answer, other object) {
 	s.exchange("a", http.MethodPost, "/v1/flights/hovering/positions", "", request, status, answer)
 }
 
+var parked = object{"status": "ground"}
+
+// closedPad is a refusal by a restriction over the street's first place.
+func (s *script) closedPad(minute int) object {
+	closed := s.entries(rivalAt(0, minute))
+	closed[0]["kind"] = "restriction"
+	return object{"error": object{"code": "conflict"}, "conflicts": closed, "missed": []object{}}
+}
+
+func (s *script) refuseChangeAtPad() {
+	s.exchange("a", http.MethodPut, "/v1/flights/hovering", "hovering-active", s.request(onward.moved("later", cell{0, 0}, cell{2, 1})), conflict, s.closedPad(1))
+}
+
+func (s *script) refuseActivationAtPad(minute int) {
+	s.exchange("a", http.MethodPost, "/v1/flights/hovering/activate", "", nil, conflict, s.closedPad(minute))
+}
+
 func rivalAt(x float64, minute int) trip { return newTrip("b", "rival", cell{x, minute}) }
 
 func (t trip) urgent() trip { return t.with(func(t *trip) { t.priority = 100 }) }
@@ -270,13 +287,44 @@ var skyFaults = []fault{
 	{"a closed pad refuses a drone that has left it", TrueRefusal, func(s *script) {
 		s.launch(onward)
 		time.Sleep(time.Minute)
-		if s.planted {
+		s.report(pick(s, 0.0, 1), inside, pick(s, parked, nil))
+		s.refuseChangeAtPad()
+	}},
+	{"a closed pad refuses an activated flight that has never reported", TrueRefusal, func(s *script) {
+		s.launch(onward)
+		if time.Sleep(time.Minute); !s.planted {
+			s.report(0, inside, parked)
+		}
+		s.refuseChangeAtPad()
+	}},
+	{"a closed pad refuses a flying drone that once said ground", TrueRefusal, func(s *script) {
+		s.launch(onward)
+		time.Sleep(time.Minute)
+		if s.report(0, inside, parked); s.planted {
 			s.report(1, inside, nil)
 		}
-		closed := s.entries(rivalAt(0, 1))
-		closed[0]["kind"] = "restriction"
-		refusal := object{"error": object{"code": "conflict"}, "conflicts": closed, "missed": []object{}}
-		s.exchange("a", http.MethodPut, "/v1/flights/hovering", "hovering-active", s.request(onward.moved("later", cell{0, 0}, cell{2, 1})), conflict, refusal)
+		s.refuseChangeAtPad()
+	}},
+	{"a pad refuses a flight after its restriction has ended", TrueRefusal, func(s *script) {
+		s.now()
+		s.options.Certifying = outage("")
+		s.file(onward.moved(onward.token, cell{0, 0}, cell{1, 5}).with(func(t *trip) { t.more = object{"assurance": "certified"} }))
+		time.Sleep(3 * time.Minute)
+		s.refuseActivationAtPad(pick(s, 3, 1))
+	}},
+	{"a closed pad refuses a flight that has moved to another", TrueRefusal, func(s *script) {
+		s.now()
+		s.file(onward)
+		s.put(onward.moved("moved", cell{pick(s, 0.0, 3), 0}, cell{2, 1}), onward.token, ok)
+		time.Sleep(time.Minute)
+		s.refuseActivationAtPad(1)
+	}},
+	{"a closed pad refuses a missed take-off before pool version 5", TrueRefusal, func(s *script) {
+		s.now()
+		s.file(onward)
+		s.options.Version4Until = time.Now().Add(pick(s, time.Second, time.Hour))
+		time.Sleep(time.Minute)
+		s.refuseActivationAtPad(1)
 	}},
 	{"a late report is judged by the present", Conformance, func(s *script) {
 		s.launch(onward)

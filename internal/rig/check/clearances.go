@@ -181,7 +181,7 @@ func (w *worker) judgeLists(f *flight, c *call, what lazy) {
 	o, p := c.Obstacles, prepare(c.Ask.offered(c.Obstacles.Alternative))
 	met := w.contacts(w.all, f, p, 0, c.span())
 	for _, n := range o.Conflicts {
-		if !w.blocks(n, p, 0, met, c.Ask.Priority) && !w.closesMissedPad(n, f, p, 0, c) {
+		if !w.blocks(n, p, 0, met, c.Ask.Priority) && !w.closesMissedPad(n, f, p, c) {
 			w.broke(TrueRefusal, "%+v does not block %v", w.Entries[w.sights[n].entry], what)
 		}
 	}

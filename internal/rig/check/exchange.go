@@ -51,6 +51,8 @@ type Options struct {
 	// Shared says that clients outside the histories also use the pool, so a
 	// reservation that nobody here filed is not a phantom.
 	Shared bool
+	// Version4Until is a time before which the pool had not passed the gate of version 5, if there is one.
+	Version4Until time.Time
 	Faults
 }
 

@@ -193,6 +193,9 @@ func (p *twoPrograms) rollThroughGate(nextVersion int, beforeGate, afterGate fun
 	p.awaitGate(first, "an amendment with 4 signatures. It will stop the older nodes of "+last[0].Provider)
 	p.awaitVersions(nextVersion-1, nextVersion-1, p.Nodes...)
 	last[1].Stop()
+	if nextVersion == 5 {
+		load.options.Version4Until = time.Now()
+	}
 	applied := make(chan error, 1)
 	go func() { applied <- p.apply(gate) }()
 	for saved, began := filepath.Join(first.Dir, node.CharterFile), time.Now(); len(applied) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {

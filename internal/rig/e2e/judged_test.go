@@ -28,6 +28,7 @@ type judgedLoad struct {
 	retries  atomic.Int64
 	stopping atomic.Bool
 	running  sync.WaitGroup
+	options  check.Options
 }
 
 func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
@@ -117,7 +118,7 @@ func (load *judgedLoad) judge(t *testing.T) *check.Report {
 			}
 		}
 	}
-	report := check.Judge(load.recorder.History(), check.Options{})
+	report := check.Judge(load.recorder.History(), load.options)
 	require.True(t, report.OK(), "%v", report)
 	require.Positive(t, min(report.Writes, report.Reads, report.Queries), "%v", report)
 	t.Logf("%d retries; %v", load.retries.Load(), report)
