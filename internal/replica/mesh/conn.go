@@ -133,6 +133,7 @@ func (l *link) dial(ctx context.Context, addr string, trusts func(*link, ed25519
 		return nil, err
 	}
 	if racing {
+		l.connections.Allow()
 		defer l.handshakes.Add(-1)
 		if l.handshakes.Add(1) > 1 && !l.extraHandshakes.Allow() {
 			_ = plain.Close()

@@ -174,6 +174,7 @@ func (l *link) receive(c *conn, order uint64, spread bool) {
 		return
 	}
 	l.in = in
+	l.invited.Store(l.out == nil)
 	l.mu.Unlock()
 	in.arm()
 	if old != nil {

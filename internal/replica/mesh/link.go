@@ -48,6 +48,8 @@ type link struct {
 
 	handshakes      atomic.Int32  // under way in races
 	extraHandshakes *rate.Limiter // of those that start beside another
+	connections     *rate.Limiter // of all that races make
+	invited         atomic.Bool   // the peer has connected while this link had no connection
 
 	mu          sync.Mutex
 	queue       []*frame
@@ -66,7 +68,7 @@ type link struct {
 
 func newLink(m *Mesh, peer Peer) *link {
 	l := &link{mesh: m, peer: peer, wanted: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
-	l.extraHandshakes = rate.NewLimiter(1, 1)
+	l.extraHandshakes, l.connections = rate.NewLimiter(1, 1), rate.NewLimiter(1, freeConnections)
 	l.ctx, l.stop = context.WithCancel(m.ctx)
 	l.silence = time.AfterFunc(time.Hour, l.onSilence)
 	l.silence.Stop()

@@ -47,8 +47,10 @@ const (
 
 	beatInterval   = 100 * time.Millisecond
 	redialInterval = 100 * time.Millisecond
-	suspectAfter   = 300 * time.Millisecond // without a beat, plus two round trips
-	abandonAfter   = 5 * time.Second        // of suspicion
+	// freeConnections is how many a link may make in a row, before it is held to one a second.
+	freeConnections = 10
+	suspectAfter    = 300 * time.Millisecond // without a beat, plus two round trips
+	abandonAfter    = 5 * time.Second        // of suspicion
 	// handshakeTimeout, plus four round trips, is for TCP and TLS together. They take two real round
 	// trips, and the pool must work at 1.5 s whatever the charter expects.
 	handshakeTimeout = 5 * time.Second

@@ -104,7 +104,9 @@ func (l *link) race() (*conn, error) {
 			}
 		}
 	}
-	l.mesh.tasks.Go(attempt)
+	if l.mayConnect() {
+		l.mesh.tasks.Go(attempt)
+	}
 	next := time.NewTimer(l.mesh.allowing(redialInterval, 2))
 	defer next.Stop()
 	var failure error
@@ -116,7 +118,7 @@ func (l *link) race() (*conn, error) {
 			if !l.needsDial() {
 				return nil, failure
 			}
-			if l.handshakes.Load() == 0 || l.extraHandshakes.Tokens() >= 1 {
+			if mayShake := l.handshakes.Load() == 0 || l.extraHandshakes.Tokens() >= 1; mayShake && l.mayConnect() {
 				l.mesh.tasks.Go(attempt)
 			}
 			next.Reset(redialInterval)
@@ -134,6 +136,10 @@ func (l *link) race() (*conn, error) {
 		}
 	}
 }
+
+// mayConnect spares a starved proxy, behind which every connection is made and none lasts. A dial that
+// is refused or unanswered costs nobody much, and is not counted. A peer that has just come back is not kept waiting.
+func (l *link) mayConnect() bool { return l.invited.Swap(false) || l.connections.Tokens() >= 1 }
 
 // dropThrough discards what is still queued of the first n frames ever sent:
 // they have outlived a whole dial, and their senders have moved on.

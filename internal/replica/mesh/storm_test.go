@@ -52,3 +52,23 @@ func TestASlowDialStretchesTheWaitForABeat(t *testing.T) {
 	l.dialledAt = l.dialledAt.Add(-time.Minute)
 	require.Equal(t, suspectAfter, l.allowing(suspectAfter))
 }
+
+// A proxy that is short of files or CPU takes each connection, and then drops it.
+func TestAProxyThatDropsEveryConnectionGetsOneASecond(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	a, behind := newTestNode(t, "a-1"), newTestNode(t, "b-1").peer
+	behind.Addr = listener.Addr().String()
+	began := time.Now()
+	a.SetPeers([]Peer{behind}, 0)
+	for range freeConnections + 3 {
+		a.Network(Index).Send(behind.Name, []byte("waiting"))
+		conn, err := listener.Accept()
+		require.NoError(t, err)
+		a.Network(Index).Send(behind.Name, []byte("outlives this dial"))
+		require.NoError(t, conn.Close())
+	}
+	require.Greater(t, time.Since(began), 2*time.Second)
+}
