@@ -6,8 +6,8 @@
 
 **Cause.** The three [commit the log up to the move](bug-dead-seat-keeps-a-vacated-provider-out.md). Writes waited for the fourth holder, and reads did not.
 
-**Fix.** Under `certified_only`, no round of reads ends while anything committed is uncertified. A stream that is open already still gets those events, which no one liar can undo.
+**Fix.** Under `certified_only`, no round of reads ends while anything committed is uncertified. The feed waits likewise before it releases changes to open streams, and ends them after 3 s, as it does at a node with no majority.
 
 **Cost.** Reads wait for the fourth holder, as writes do.
 
-**Test.** `TestUnderCertifiedOnlyNoReadShowsWhatWaitsBeforeAMove`.
+**Test.** `TestUnderCertifiedOnlyNoReadShowsWhatWaitsBeforeAMove`, and `feed.TestAnOpenStreamGetsNoChangeBeforeItMayBeShown`.

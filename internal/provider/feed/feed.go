@@ -53,6 +53,8 @@ type Log interface {
 type Config struct {
 	Index Log
 	Book  *book.Book
+	// AwaitShown, if set, returns once the changes up to a cursor may be shown.
+	AwaitShown func(ctx context.Context, cursor uint64) error
 	// Now returns pool time.
 	Now func() int64
 	// Render appends an entry as events show it.
@@ -191,6 +193,11 @@ func (f *Feed) dispatch(ctx context.Context) error {
 	head := *in.head.Load()
 	ctx, cancel := context.WithTimeout(ctx, barrierWait)
 	defer cancel()
+	if await := f.config.AwaitShown; await != nil && f.streams.Load() > 0 {
+		if err := await(ctx, head.Cursor); err != nil {
+			return err
+		}
+	}
 	if f.streams.Load() > 0 {
 		if err := f.config.Book.Barrier(ctx); err != nil {
 			return err
