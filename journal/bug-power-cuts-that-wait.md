@@ -22,6 +22,18 @@ A build that vacates a seat after 6 s, on real processes:
 
 Any delay only moves the boundary. The three minutes stay, since the second outage has no fault but crashes.
 
+`model/away.pml` then put five rules to three demands: E clears a flight with any two others, four whole disks resume, and no flight is lost.
+
+| Rule | Fails |
+|---|---|
+| Wait for E, as for the first three minutes | Four whole disks do not resume |
+| Vacate E's seat, as afterwards | E does not clear with two others, which is `AProviderThatWasAwayForMinutesNeedsThreeOthers` |
+| Log that E is away, and have those that it meets sync its return | A flight is lost |
+| Resume if the four disks are level | A flight is lost |
+| The third, with hardware that shows a disk to have gone back | None |
+
+The fourth was also built, since it needs the least likely copies. On real processes, the four resumed. In the simulation of the second run, they cleared the lost flight's sky again, as `certified`. It was withdrawn, and `TestFourWithTheDisksOfOnePowerCutWaitForAFifthThatClearedAFlightSince` keeps that run.
+
 ## The cases
 
 Each test's name follows `TestKnownIssue`.

@@ -8,7 +8,7 @@
 
 **Fix.** A provider that votes is removed only if enough of the others vote to certify. The refusal names those to bring back or remove first, and `--forfeit` overrides it.
 
-**What remains.** A provider that died a moment before still looks alive.
+**Later.** A provider that had died a moment before [still looked alive](bug-removal-just-after-a-death.md).
 
 **Cost.** Such a removal needs the option. Nothing changes between replicas.
 

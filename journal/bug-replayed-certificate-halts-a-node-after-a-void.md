@@ -6,5 +6,6 @@
 - **Fix:** The rule is now where every statement is judged. No contradiction counts from the first skipped entry to where the log ended at the last.
 - **Cost:** A true divergence in that stretch shows only at the next checkpoint beyond it.
 - **Later:** The stretch was not stored, so a node that restarted from a snapshot inside it was halted again, as the simulation showed. It is now part of the stored state, in two fields that 89deb96 ignores.
-- **Left:** By reading, the stretch is each node's own. So it misses old certificates beyond the end of a log that was behind. That was not tried, and nor were audits across a skipped entry.
+- **Later still:** A node that was behind as it skipped the entry took the old certificates in the rest of the log for a divergence. Its stretch now grows until it has proved a read since. `TestANodeThatSkipsAnEntryWhileItIsBehindIsNotHaltedByTheRestOfTheLog` shows that.
+- **Left:** Audits across a skipped entry were not tried.
 - **Test:** `simulation.TestAReplayedCertificateFromBeforeAVoidHaltsNobody`, which also demands that a later, true divergence is found.

@@ -125,7 +125,13 @@ func (n *node) openIndex() (err error) {
 	n.index = n.registry.Index()
 	// The feed watches the log's replay, so that readers can resume across a restart.
 	log := new(struct{ *replica.Replica })
-	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
+	awaitShown := func(ctx context.Context, cursor uint64) error {
+		if !n.index.Charter().CertifiedOnly {
+			return nil
+		}
+		return log.AwaitCertified(ctx, cursor)
+	}
+	n.feed = feed.New(feed.Config{Index: log, AwaitShown: awaitShown, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
 	n.index.Observe(n.succession)
 	n.steps = timeline.NoteSteps(n.index, n.config.Provider)
@@ -137,7 +143,7 @@ func (n *node) openIndex() (err error) {
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
-		ChangesRoster: index.Recharters, Removes: n.index.Removes, Rekeys: n.index.Rekeys, ForfeitedAt: n.removal.get().ForfeitedAt,
+		ChangesRoster: index.Recharters, Removes: n.index.Removes, Unlists: n.index.Unlists, Rekeys: n.index.Rekeys, ForfeitedAt: n.removal.get().ForfeitedAt,
 	})
 	log.Replica = n.indexLog
 	return err

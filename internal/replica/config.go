@@ -94,6 +94,9 @@ type Config struct {
 	// Removes, if set, returns the parties that a batch would take out of the roster if it were applied next. With
 	// it, a bare majority waits for slow seats that must certify their own removal. It must be safe on any goroutine.
 	Removes func(commands [][]byte) []string
+	// Unlists, if set, returns the nodes that a batch would take out of the roster if it were applied next. With it, a fault in
+	// that moment does not leave the rest waiting for those. It needs ChangesRoster, and must be safe on any goroutine.
+	Unlists func(commands [][]byte) []string
 	// Rekeys, if set, returns the parties whose nodes' keys could change if any of some commands were applied next.
 	// With it, a forged claim to a seat costs no party its part in certifying. It needs ChangesRoster, and must be safe on any goroutine.
 	Rekeys func(commands [][]byte) []string

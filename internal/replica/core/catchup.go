@@ -62,6 +62,7 @@ func (cu *catchUp) checkInvariants() {
 func (cu *catchUp) start(stored *wire.State) {
 	if stored.VoidedThrough >= cu.view.Applied.Index {
 		cu.checkpoint.voided, cu.checkpoint.voidedThrough = stored.Voided, stored.VoidedThrough
+		cu.checkpoint.voidedIn = one(stored.Voided != 0) * cu.reads.wantFresh()
 	}
 	cu.restored, cu.patience = cu.view.Applied.Index, 1
 	cu.epoch = cu.boot >> 44 // so that what was fed to the last start is not taken
@@ -183,7 +184,7 @@ func (cu *catchUp) dropOffered(keep int) {
 func (cu *catchUp) describeFollowing(p *peer, s *wire.Status) {
 	s.Sole = cu.commits.sole()
 	if s.Sole {
-		synced, _ := cu.log.point(cu.commits.synced())
+		synced, _ := cu.log.point(cu.commits.syncedFor(p))
 		s.Commit = synced.Wire()
 	}
 	s.Drawing = p.party == cu.peers.party && cu.drawing()

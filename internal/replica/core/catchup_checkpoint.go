@@ -30,7 +30,8 @@ type checkpoints struct {
 
 	// voided is the first entry that was skipped for its panic. The pool may once have applied it, so the log or a peer may
 	// bring certificates of the states that followed, up to voidedThrough: where the log ended at the last such entry.
-	voided, voidedThrough uint64
+	// This node may have been behind then, so that grows with its log until the read round voidedIn is fresh.
+	voided, voidedThrough, voidedIn uint64
 
 	// agreed counts by seats, and cosigned by parties. They differ while a new party has no seat.
 	agreed     uint64 // the newest that a majority of seats signed as this node does
@@ -61,9 +62,10 @@ func (cu *catchUp) beatCheckpoint() {
 	k := &cu.checkpoint
 	if cu.Notary.Trusted || cu.leading() || !cu.election.led() || cu.replaying() || !cu.reads.caughtUp() {
 		k.seenAt, k.uncosigned = cu.now, 0
-	} else if cu.now-k.seenAt > uncosignedFor-checkpointEvery {
+	} else if cu.now-k.seenAt > max(uncosignedFor-checkpointEvery, 2*cu.timing.timeout) {
 		// A leader that logs no checkpoints could keep two branches going unnoticed. It can make seats
 		// notice the gap at different times, so each distrusts it for long enough that all overlap.
+		// The wait stretches with the timeout, since a checkpoint may need two syncs of a slow disk.
 		cu.election.distrustLeaderFor(uncosignedFor)
 	}
 	idle := cu.Notary.Trusted && cu.log.last().Index == k.proposedIndex
@@ -89,6 +91,9 @@ func (cu *catchUp) cosigned(own *wire.Certificate) *wire.Certificate {
 // onCheckpoint takes this node's own statement, and the certificate that the entry carried.
 func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 	k := &cu.checkpoint
+	if cu.reads.fresh < k.voidedIn {
+		k.voidedThrough = max(k.voidedThrough, cu.log.last().Index)
+	}
 	k.uncosigned++
 	if k.uncosigned <= maxUncosigned {
 		k.seenAt = cu.now
@@ -128,6 +133,7 @@ func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 func (cu *catchUp) onVoid(index uint64) {
 	k := &cu.checkpoint
 	k.voided, k.voidedThrough = cmp.Or(k.voided, index), max(cu.commit, cu.log.last().Index)
+	k.voidedIn = cu.reads.wantFresh()
 	cu.write(Write{Sync: true}) // A later start may begin at a snapshot past the entry.
 }
 

@@ -13,7 +13,7 @@ package core
 //     (commit_excuse.go). In pool version 4 they must also have given notice (seat_version4.go).
 //
 // The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
-// So has one that changes the roster (seat_departed.go, commit_forfeit.go, commit_removal.go).
+// So has one that changes the roster (seat_departed.go, commit_departure.go, commit_forfeit.go, commit_removal.go).
 //
 // A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
 // two rivals, for either. In a trusted log a majority certifies, once the holders are among it (holders.go). Where there is one seat, an
@@ -48,6 +48,7 @@ type commitRule struct {
 	recalled ledger.Point
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
+	departure  departure
 }
 
 func (cm *commitRule) checkInvariants() {

@@ -14,13 +14,13 @@ import (
 //   - each node vouches only for what it has synced, and syncs all that it takes;
 //   - each applies only what it has synced and another node has too, and so
 //     shows and answers nothing else;
+//   - a node learns of its own retirement only once a node that stays has synced that;
 //   - a seat that cannot prove its disk hears from every node (seat_recover.go).
 type copies struct {
 	// required is set, and stored, once a second node keeps up. A first mirror
 	// that never starts must not stop the log, through which it would be retired.
 	required bool
 	released uint64 // the last entry handed to the machine
-	told     uint64 // the last that peers were told is synced
 }
 
 // sole reports whether there is one seat, or was until a move that is under way.
@@ -91,25 +91,39 @@ func (cm *commitRule) advanceCopies() {
 	if cm.synced() < cm.commit && len(cm.writer.pending) == 0 {
 		cm.write(Write{Sync: true})
 	}
-	if cm.synced() != k.told {
-		k.told = cm.synced()
-		for _, p := range cm.peers.list {
-			if p.feed.epoch != 0 || p == f.source {
-				p.owe(atOnce)
-			}
+	for _, p := range cm.peers.list {
+		if told := cm.syncedFor(p); told != p.toldSynced && (p.feed.epoch != 0 || p == f.source) {
+			p.toldSynced = told
+			p.owe(atOnce)
 		}
 	}
 }
 
-// awaitsCopy reports whether entries wait for a second disk, and no other node is heard.
-func (cm *commitRule) awaitsCopy() bool {
-	return cm.copying() && cm.copies.released < cm.commit && !slices.ContainsFunc(cm.peers.list, cm.alive)
+// syncedFor returns how much a peer is told is synced, and so how much it may copy.
+//
+// The seat retires one mirror, while the other is cut off. If the first took that entry, the seat would apply it, and
+// have the only listed copy of the log. So the seat holds it back until the other has it, as it must for any later entry.
+func (cm *commitRule) syncedFor(p *peer) uint64 {
+	replays := cm.known.Version > cm.view.Roster.Version
+	if cm.member == 0 || replays {
+		return cm.synced()
+	}
+	d := cm.nextDeparture(cm.synced())
+	stays := func(q *peer) bool { return !slices.Contains(d.nodes, q.name) }
+	copied := slices.ContainsFunc(cm.peers.list, func(q *peer) bool { return stays(q) && q.commit.Index >= d.Index })
+	switch {
+	case d.Index == 0:
+		return cm.synced()
+	case stays(p) || copied || !slices.ContainsFunc(cm.peers.list, stays):
+		return d.Index // Whom a later entry retires is known only once this one is applied.
+	}
+	return d.Index - 1
 }
 
-// uncopied reports whether this seat has applied entries whose second copy has left with a retired node.
-func (cm *commitRule) uncopied() bool {
-	if !cm.copying() || cm.view.Seats.OfNode(cm.Notary.Node).Member == 0 {
-		return false
+// awaitsCopy reports whether entries wait for a second disk, and no node that may copy them is heard.
+func (cm *commitRule) awaitsCopy() bool {
+	copies := func(p *peer) bool {
+		return cm.alive(p) && !slices.Contains(cm.nextDeparture(cm.commit).nodes, p.name)
 	}
-	return !slices.ContainsFunc(cm.peers.list, func(p *peer) bool { return p.commit.Index >= cm.view.Applied.Index })
+	return cm.copying() && cm.copies.released < cm.commit && !slices.ContainsFunc(cm.peers.list, copies)
 }

@@ -43,6 +43,8 @@ type Config struct {
 	ChangesRoster func(command []byte) bool
 	// Removes returns the parties that a batch would take out of the roster if it were applied next. It may be nil (commit_removal.go).
 	Removes func(commands [][]byte) []string
+	// Unlists returns the nodes that such a batch would take out. It may be nil (seat_departed.go, commit_copies.go).
+	Unlists func(commands [][]byte) []string
 	// Rekeys returns the parties whose nodes' keys could change if any of some commands were applied next. It may be nil (commit_forged.go).
 	Rekeys func(commands [][]byte) []string
 	// Witnessed says that this is a trusted log whose caller takes each Output.Petition to the pool.

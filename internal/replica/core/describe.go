@@ -26,7 +26,7 @@ func (c *Core) Status() Status {
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
-	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
+	s.Returning = c.returning()
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Outdated, s.ForfeitedAt = c.outdated, c.commits.standingForfeit()
 	s.Holder = c.Witnessed && c.holders.named()

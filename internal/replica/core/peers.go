@@ -41,6 +41,7 @@ type peer struct {
 	listenUntil time.Duration // it wants this node's
 	owed        urgency       // how soon a status should go
 	batches     []uint64      // the indexes of its batches that it has yet to be fed
+	toldSynced  uint64        // what it was last told of a log with one seat (commit_copies.go)
 	sentAt      time.Duration
 	proofSentAt time.Duration
 	forkSentAt  time.Duration

@@ -45,8 +45,6 @@ type Status struct {
 	ForfeitedAt uint64
 	// Slow lists the parties whose seats have slow disks or links, which may include this node's own.
 	Slow []string
-	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.
-	Uncopied bool
 	// Outdated says that it has stopped at a gate, for lack of a newer program.
 	Outdated bool
 	// Holder says that the pool names this node of a book, so that a sibling can recover from it alone.

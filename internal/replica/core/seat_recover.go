@@ -168,7 +168,12 @@ func (st *seating) advanceRecovery() {
 	}
 	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && st.spares(silent, seated, floor)
+		impatient := st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck())
+		spared := impatient && st.spares(silent, seated, floor)
+		if impatient && !spared {
+			st.commits.commitDeparture(silent)
+		}
+		complete = complete && spared
 	}
 	if complete {
 		r.lacks = cmp.Or(st.lacksHistory(floor), st.lacksAnswers(floor))

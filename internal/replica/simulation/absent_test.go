@@ -324,3 +324,26 @@ func (w *world) loseASeatInAPowerCut(harmed int) {
 	}
 	w.run(7 * time.Second)
 }
+
+// The four have, byte for byte, the disks that a power cut would have left while the fifth was down.
+func TestFourWithTheDisksOfOnePowerCutWaitForAFifthThatClearedAFlightSince(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, five)
+	w.vacateAfter = 0
+	w.startAll()
+	w.requireSeated(10 * time.Second)
+	w.stopParty("e")
+	w.run(20 * time.Second)
+	atTheCut := w.copyDisks()
+	powerOff(w.pick("c d"))
+	w.startParty("e")
+	w.requireProgress(10*time.Second, w.running())
+	require.NotNil(t, w.fileOneSky(w.byName["e0"]))
+	w.cutPower()
+	atTheCut.putBack(w.pick("a b")...)
+	start(w.pick("a b c d"))
+	w.requireNoService(10 * time.Second)
+	w.startAll()
+	w.requireWhole()
+	require.Nil(t, w.fileOneSky(w.byName["c0"]))
+}

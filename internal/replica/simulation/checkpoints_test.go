@@ -140,3 +140,31 @@ func TestOldCheckpointsHideNobodysAgreement(t *testing.T) {
 		}
 	}
 }
+
+// The log carries the old certificates, and this node gets them only after it has skipped the entry.
+func TestANodeThatSkipsAnEntryWhileItIsBehindIsNotHaltedByTheRestOfTheLog(t *testing.T) {
+	w := newPatientPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	victim := w.followers()[0]
+	victim.taskTakes = 500 * time.Millisecond
+	w.run(200 * time.Millisecond)
+	w.cutOff(victim, w.all...)
+	var oldEnd uint64
+	voided := false
+	victim.applies = func(o *ledger.Outcome) {
+		o.Void, voided, victim.taskTakes = !voided, true, 0
+		if o.Checkpoint != nil && o.Applied.Index <= oldEnd {
+			o.Checkpoint = &wire.Certificate{Point: o.Checkpoint.Point, LedgerHash: o.Checkpoint.LedgerHash, MachineHash: []byte("with the entry skipped")}
+		}
+	}
+	victim.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		env.Certificates = nil // Its peers would have skipped the entry too.
+		return env
+	}
+	w.run(2500 * time.Millisecond)
+	require.True(t, voided)
+	oldEnd = w.leader().status().Commit
+	clear(w.cut)
+	w.requireWhole()
+	require.Zero(t, w.judge.installs)
+	require.Empty(t, w.judge.alarms)
+}

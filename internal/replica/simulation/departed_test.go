@@ -85,3 +85,41 @@ func TestARecoveryWaitsForADepartedSeatWhileAVoterStillCountsIt(t *testing.T) {
 	unaware.hears = nil
 	w.requireWhole()
 }
+
+// A node that has saved its own departure refuses to start, and none or only some of the others have learned of it.
+func TestSeatsRecoverFromAPowerCutInTheMomentOfADeparture(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](6, 24, 300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newPool(t, seed, shape{parties: 3 + int(seed%3), nodes: 2, roundTrip: 30 * time.Millisecond})
+			seats := w.shuffledSeats()
+			gone, through := seats[0], seats[w.rand.IntN(2)]
+			for _, n := range seats[1:] {
+				n.taskTakes = w.upTo(10 * time.Millisecond)
+			}
+			if w.parties > 3 && w.percent(50) {
+				w.remove(through, gone.party)
+			} else {
+				w.retire(through, gone)
+			}
+			require.True(t, w.runUntil(time.Second, func() bool { return gone.hasApplied(w.charter.Version + 1) }))
+			w.run(w.upTo(10 * time.Millisecond))
+			w.cutPower()
+			start(w.members())
+			w.requireWhole()
+		})
+	}
+}
+
+// The newcomer finds both others' signatures on a checkpoint, and is then the second rival that the lost seat needs.
+func TestAPoolThatReplacesOneOfThreeOutlivesALostDiskOnceItHasSignedSince(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, gone, lost := w.leader(), w.followers()[0], w.followers()[1]
+	w.removeAll(leader, gone)
+	w.run(2500 * time.Millisecond)
+	w.admit(leader, "f")
+	require.True(t, w.runUntil(time.Second, func() bool { return lost.hasApplied(w.charter.Version + 2) }))
+	lost.wipe()
+	start(w.members())
+	w.requireWhole()
+}

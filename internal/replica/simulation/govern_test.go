@@ -110,14 +110,8 @@ func (w *world) administer() (needed bool) {
 	return needed
 }
 
-// awaitedRetired returns the nodes that have left the charter, and that this one says it waits for. The only
-// seat may name none, if no member has the charter that it waits for: see TestAPoolOfOneLosesNothingWithItsSeatsDiskDuringARetirement.
+// awaitedRetired returns the nodes that have left the charter, and that this one says it waits for.
 func (n *node) awaitedRetired() []*node {
-	var version uint64
-	if _, err := fmt.Sscanf(n.status().Waiting, "a node whose log has charter %d", &version); err == nil && n.w.parties == 1 &&
-		!slices.ContainsFunc(n.w.members(), func(m *node) bool { return !m.up() || m.hasApplied(version) }) {
-		return slices.DeleteFunc(slices.Clone(n.w.all), func(gone *node) bool { return !gone.served || gone.listedIn(n.w.newest) })
-	}
 	_, awaited, _ := strings.Cut(n.status().Waiting, "an answer from")
 	return slices.DeleteFunc(slices.Clone(n.w.all), func(gone *node) bool {
 		return gone.listedIn(n.w.newest) || !strings.Contains(awaited, " "+gone.name+",") && !strings.Contains(awaited, " "+gone.name+" (retired")

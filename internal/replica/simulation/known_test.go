@@ -109,7 +109,7 @@ func TestKnownIssueALostDiskAsASeatIsRetiredStopsAPoolOfThree(t *testing.T) {
 	known.Issue(t, w.serves(leader), "every listed node runs, and %s waits for %s", lost.name, lost.status().Waiting)
 }
 
-// The charter lists three providers, so one rival's word is too little, and the newcomer has nothing to add to it.
+// The charter lists three providers, so one rival's word is too little. The lost seat has signed no checkpoint since the removal.
 func TestKnownIssueALostDiskAsAProviderIsReplacedStopsAPoolOfThree(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
 	leader, gone, lost := w.leader(), w.followers()[0], w.followers()[1]
@@ -143,13 +143,28 @@ func TestKnownIssueAForkOfThreeThatRemovesItsOtherSideNeverEnds(t *testing.T) {
 	known.Issue(t, one == nil || other == nil, "%s and %s reach each other, and were both cleared into one sky", rest[0].name, rest[1].name)
 }
 
-// A node that has saved its own removal refuses to start, and the others have yet to learn of it.
+// The removed seat refuses to start. The others could commit its removal, but would forfeit the tier, and it may only be slow.
 func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
-	w := newPool(t, 1, five)
-	gone, rest := w.followers()[0], w.followers()[1:]
-	w.remove(gone, gone.party)
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+	gone, stays := w.followers()[0], w.leader()
+	w.remove(stays, gone.party)
+	gone.slowBy = 100 * time.Millisecond
 	require.True(t, w.runUntil(time.Second, func() bool { return gone.hasApplied(w.charter.Version + 1) }))
 	w.cutPower()
 	start(w.members())
-	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
+	known.Issue(t, w.serves(stays), "the providers that stay wait for %s", stays.status().Waiting)
+}
+
+// To the other two, this is the run in which the fourth never got the entry, and the first lies.
+func TestKnownIssueARivalCallsACertifiedAnswerMajority(t *testing.T) {
+	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	first, rest := w.leader(), w.followers()
+	powerOff(rest[3:])
+	w.run(time.Second)
+	w.cutOff(rest[2], rest[:2]...)
+	answer := w.requireAnswer(first)
+	require.True(t, answer.certified)
+	powerOff(rest[2:])
+	w.requireProgress(10*time.Second, w.running())
+	known.Issue(t, w.certifies(rest[0], answer), "%s answered certified, and %s says majority", first.name, rest[0].name)
 }

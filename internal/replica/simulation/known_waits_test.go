@@ -20,14 +20,6 @@ func TestKnownIssueATrustedDiskThatWasPutBackLosesAnswers(t *testing.T) {
 	known.Issue(t, !f.serves(f.outsider), "two seats went on without a write that had been answered")
 }
 
-func TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostDuringARetirement(t *testing.T) {
-	w, seat, behind, _ := retireTheSecondCopy(t)
-	seat.wipe()
-	clear(w.cut)
-	seat.start()
-	known.Issue(t, w.serves(behind), "it waits for a copy of the retired node's log")
-}
-
 // TestAnOldDiskWaitsForTheOnlyOtherHolder is the run that looks the same, and in which the book must wait.
 func TestKnownIssueABookWaitsForItsOnlyOtherHolder(t *testing.T) {
 	w, a, b, c := newBook(t)

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -63,4 +65,40 @@ func TestASeatComesToRestIfAllItsProvidersDisksAreSlow(t *testing.T) {
 	seat := w.leader().seats().OfParty(party)
 	require.Less(t, w.longestStall(70*time.Second), 3*time.Second)
 	require.Equal(t, seat, w.leader().seats().OfParty(party))
+}
+
+// slowOnABareMajority leaves three providers, and gives one follower's seat a disk that is just short of hung.
+func slowOnABareMajority(t *testing.T) (w *world, sound *node) {
+	w = newPatientPool(t, 1, five)
+	rest := w.followers()
+	w.stopParty(rest[0].party)
+	w.stopParty(rest[1].party)
+	w.run(3 * time.Second)
+	rest[2].syncTakes, rest[2].cachesWrites = 2500*time.Millisecond, true
+	return w, rest[3]
+}
+
+func TestALeaderIsNotBlamedForCheckpointsThatWaitForASlowDisk(t *testing.T) {
+	w, sound := slowOnABareMajority(t)
+	blames := false
+	sound.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		blames = blames || env.Status != nil && !env.Status.Led
+		return env
+	}
+	w.run(15 * time.Second)
+	require.False(t, blames)
+}
+
+// The seat cannot move while the pool needs its vote, and an entry waits for up to two of its syncs. A request waits 4 s.
+func TestKnownIssueAVerySlowDiskStopsABareMajority(t *testing.T) {
+	w, sound := slowOnABareMajority(t)
+	w.run(5 * time.Second)
+	var writes []*fate
+	for range 30 {
+		writes = append(writes, sound.write())
+		w.run(300 * time.Millisecond)
+	}
+	w.run(4 * time.Second)
+	late := slices.DeleteFunc(writes, func(f *fate) bool { return f.took > 0 && f.took < 4*time.Second })
+	known.Issue(t, len(late) == 0, "%d writes of 30 got no answer in time", len(late))
 }

@@ -124,6 +124,7 @@ func (n *node) start() {
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: cmp.Or(w.keepBytes, 16<<10), TrustDisk: n.trustDisk,
 		VacateAfter: w.vacateAfter, AcceptLoss: n.acceptLoss, ForfeitedAt: n.forfeitedAt,
 		Removes:       func(commands [][]byte) []string { return x.Removes(unnumbered(commands)) },
+		Unlists:       func(commands [][]byte) []string { return x.Unlists(unnumbered(commands)) },
 		Rekeys:        func(commands [][]byte) []string { return x.Rekeys(unnumbered(commands)) },
 		ChangesRoster: func(command []byte) bool { return len(command) > 8 && index.Recharters(command[8:]) },
 	}, boot, w.now)

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -91,42 +93,27 @@ func TestInAPoolOfThreeNoSeatMovesBeforeARetiredOne(t *testing.T) {
 	require.True(t, successor.status().Voter)
 }
 
-// retireTheSecondCopy retires the node that has the second copy of a pool of one's log, while the node that stays is behind.
-func retireTheSecondCopy(t *testing.T) (w *world, seat, behind *node, acknowledged uint64) {
-	w = newPool(t, 1, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
-	seat, leaver, behind := w.byName["a0"], w.byName["a1"], w.byName["a2"]
-	w.cutOff(behind, w.all...)
-	w.requireAnswer(seat)
-	require.False(t, seat.status().Uncopied)
-	w.retire(seat, leaver)
-	require.True(t, w.runUntil(time.Second, func() bool { return seat.hasApplied(w.charter.Version + 1) }))
-	acknowledged = w.judge.acknowledged
-	require.Less(t, behind.machine.Seq(), acknowledged)
-	leaver.crash(false)
-	return w, seat, behind, acknowledged
-}
-
-// The API answers a retirement once the seat no longer says Uncopied.
-func TestAPoolOfOneOutlivesItsSeatsDiskFromTheMomentThatARetirementIsAnswered(t *testing.T) {
-	w, seat, behind, acknowledged := retireTheSecondCopy(t)
-	answered := func() bool { return !seat.status().Uncopied }
-	require.False(t, w.runUntil(3*time.Second, answered))
-	clear(w.cut)
-	require.True(t, w.runUntil(5*time.Second, answered))
-	seat.wipe()
-	seat.start()
-	require.True(t, w.serves(behind), seat.status().Waiting)
-	require.GreaterOrEqual(t, behind.machine.Seq(), acknowledged)
-}
-
-// Until the answer, the retired node's folder is kept. The judge fails the test at a second history or a stale read.
-func TestAPoolOfOneLosesNothingWithItsSeatsDiskDuringARetirement(t *testing.T) {
-	w, seat, behind, acknowledged := retireTheSecondCopy(t)
-	seat.wipe()
-	clear(w.cut)
-	seat.start()
-	require.False(t, w.serves(behind))
-	(&nemesis{world: w, damaged: map[string]bool{seat.party: true}}).vouchForDisks()
-	w.requireProgress(10*time.Second, w.members())
-	require.GreaterOrEqual(t, behind.machine.Seq(), acknowledged)
+// The node that stays is cut off. The judge fails the test at a second history or a stale read.
+func TestAPoolOfOneOutlivesItsSeatsDiskAtEveryMomentOfARetirement(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](4, 16, 200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newPool(t, seed, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
+			seat, leaver, behind := w.byName["a0"], w.byName["a1"], w.byName["a2"]
+			w.cutOff(behind, w.all...)
+			w.requireAnswer(seat)
+			w.retire(seat, leaver)
+			w.run(w.upTo([]time.Duration{5 * time.Millisecond, 3 * time.Second}[seed%2]))
+			clear(w.cut)
+			if seed%4 >= 2 {
+				require.True(t, w.runUntil(5*time.Second, func() bool { return !leaver.listedIn(w.newest) }))
+			}
+			acknowledged := w.judge.acknowledged
+			seat.wipe()
+			leaver.crash(false)
+			start(w.members())
+			require.True(t, w.serves(behind), seat.status().Waiting)
+			require.GreaterOrEqual(t, behind.machine.Seq(), acknowledged)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,6 +67,24 @@ func TestAPoolThatRemovesTooManyDeadProvidersCertifiesAgainAsASuccessor(t *testi
 	awaitAssurance(t, client.Certified, staying...)
 	require.Equal(t, client.Certified, readFlight(t, c, weak.ID).Assurance)
 	require.Equal(t, client.Certified, file(t, c, 2).Assurance)
+}
+
+func TestARemovalJustAfterAnotherProviderHasDiedIsRefused(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:4]})
+	awaitAssurance(t, client.Certified, p.Nodes...)
+	var dirs []string
+	for _, n := range p.Nodes[:3] {
+		dirs = append(dirs, filepath.Join(p.Dir, n.Provider))
+	}
+	removal, c := signedAmendment(t, dirs, "--remove", p.Nodes[2].Provider), nodeClient(t, p.Nodes[0])
+	awaitStatus(t, c, "all four sign", func(s *client.Status) bool {
+		return !slices.ContainsFunc(s.Index.Peers, func(seat client.Peer) bool { return !seat.Agrees })
+	})
+	p.Nodes[3].Kill()
+	refused(t, "first bring back or remove", "charter", "apply", "--dir", dirs[0], removal)
+	file(t, c, 1)
 }
 
 func TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin(t *testing.T) {

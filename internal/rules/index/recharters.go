@@ -41,6 +41,46 @@ func (x *Index) Removes(commands [][]byte) (providers []string) {
 	return providers
 }
 
+// Unlists returns the nodes that the first valid change among encoded commands would take out of the present charter.
+func (x *Index) Unlists(commands [][]byte) (nodes []string) {
+	present := x.Charter()
+	for _, data := range commands {
+		next := charterAfter(present, data)
+		if next == nil {
+			continue
+		}
+		for _, p := range present.Providers {
+			nodes = append(nodes, slices.DeleteFunc(p.Leavers(next), next.Lists)...)
+		}
+		break
+	}
+	return nodes
+}
+
+// charterAfter returns nil unless an encoded command is a valid change of a charter, and was judged on no other.
+func charterAfter(present *charter.Charter, data []byte) (next *charter.Charter) {
+	if !Recharters(data) {
+		return nil
+	}
+	c, err := Decode(data, false, nil)
+	if err != nil {
+		return nil
+	}
+	var judgedOn uint64
+	switch c := c.(type) {
+	case *Amend:
+		judgedOn = c.JudgedOn
+		next, err = present.Amended(c.Amendment)
+	case *Update:
+		judgedOn = c.JudgedOn
+		next, err = present.Updated(c.Update)
+	}
+	if err != nil || judgedOn != 0 && judgedOn != present.Version {
+		return nil
+	}
+	return next
+}
+
 // Rekeys returns the providers whose nodes' keys could change if any of some encoded commands were applied, in order.
 //
 // A provider's first update is signed by its present key. So the first amendment is signed by a majority that

@@ -23,11 +23,6 @@ func (s *Server) awaitIndex(ctx context.Context, holds func(replica.Status) bool
 	return true
 }
 
-// awaitCopy is for a pool of one, whose retired node may have had the only second copy of the log.
-func (s *Server) awaitCopy(ctx context.Context) bool {
-	return s.awaitIndex(ctx, func(log replica.Status) bool { return !log.Uncopied })
-}
-
 // awaitRemovals gives the seats that stay a moment to drop those of removed providers, and to certify that. Each has
 // then heard from the removed seats that they hold the amendment. One that never hears it may forfeit the tier.
 func (s *Server) awaitRemovals(ctx context.Context, present, next *charter.Charter) {
@@ -42,15 +37,11 @@ func (s *Server) awaitRemovals(ctx context.Context, present, next *charter.Chart
 	})
 }
 
-// freshCharter returns the charter in force, once that is on two disks, since a repeat of a retirement ends
-// by reading it. It also finishes the check of a proof of the provider's key, which may have been replaced.
+// freshCharter returns the charter in force. It also finishes the check of a proof of the provider's key, which may have been replaced.
 func (c *Call) freshCharter(ctx context.Context) (*charter.Charter, error) {
 	present, err := c.server.provider.Charter(ctx)
 	if err == nil {
 		err = c.confirm()
-	}
-	if err == nil && !c.server.awaitCopy(ctx) {
-		err = undecided("no node that stays has copied the log since the last retirement: start one, and keep the retired node's folder")
 	}
 	return present, err
 }

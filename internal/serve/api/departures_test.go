@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
-	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -27,32 +25,6 @@ func newKeyOf(pact *charter.Charter) *charter.Update {
 	u.Key = providertest.Key("next").Public().(ed25519.PublicKey)
 	u.Sign(providertest.Key("alpha"))
 	return u
-}
-
-// uncopiedLog is that of a seat which has no second copy of its log while uncopied says so.
-type uncopiedLog struct {
-	Log
-	uncopied func() bool
-}
-
-func (l uncopiedLog) Status() replica.Status {
-	status := l.Log.Status()
-	status.Uncopied = l.uncopied()
-	return status
-}
-
-func TestAChangeOfTheCharterIsNeitherAnsweredNorShownUntilItIsOnTwoDisks(t *testing.T) {
-	t.Parallel()
-	var copied atomic.Bool
-	n := serve(t, providertest.New(t, providertest.Options{}), "alpha-1", func(c *Config) {
-		before := c.Index.Charter().Version
-		c.IndexLog = uncopiedLog{c.IndexLog, func() bool { return c.Index.Charter().Version > before && !copied.Load() }}
-	})
-	update := client.Request{Method: http.MethodPost, Path: "/v1/charter/updates", Body: newKeyOf(n.Index.Charter())}
-	require.Contains(t, failure(t, http.StatusGatewayTimeout, n.owner.Do(t.Context(), update, nil)).Message, "keep the retired node's folder")
-	failure(t, http.StatusServiceUnavailable, n.owner.Do(t.Context(), readCharter, nil))
-	copied.Store(true)
-	require.NoError(t, n.owner.Do(t.Context(), readCharter, nil))
 }
 
 func TestOnlyThePresentKeyActsAtALaggingNodeWithoutItsBook(t *testing.T) {

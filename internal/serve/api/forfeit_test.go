@@ -15,7 +15,7 @@ import (
 func charterOfLetters(ids string) *charter.Charter {
 	c := &charter.Charter{}
 	for _, id := range ids {
-		c.Providers = append(c.Providers, charter.Provider{ID: string(id)})
+		c.Providers = append(c.Providers, charter.Provider{ID: string(id), Nodes: []charter.Node{{Name: string(id) + "-1"}}})
 	}
 	return c
 }

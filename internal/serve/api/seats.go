@@ -32,11 +32,15 @@ func changeSeats[Change any](
 			if err != nil {
 				return nil, err
 			}
+			began := s.config.IndexLog.Status()
 			var retiring []string
 			if next, err := preview(present, change); err == nil {
 				retiring, err = s.checkSeats(ctx, present, next)
 				if err == nil {
 					err = c.checkTier(ctx, present, next)
+				}
+				if err == nil {
+					err = c.callRoll(ctx, began, present, next)
 				}
 				if err != nil {
 					return nil, err
@@ -49,9 +53,6 @@ func changeSeats[Change any](
 			if err == nil {
 				s.awaitHandover(ctx, retiring)
 				s.awaitRemovals(ctx, present, next)
-			}
-			if err == nil && !s.awaitCopy(ctx) {
-				return nil, Fail(http.StatusGatewayTimeout, "outcome_unknown", "no node that stays has copied the log yet: keep the retired node's folder, and repeat the request")
 			}
 			if err == nil || Problem(err).Status != http.StatusConflict || s.config.Index.Charter().Version == present.Version {
 				return next, err

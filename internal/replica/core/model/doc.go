@@ -5,6 +5,8 @@
 //	founding.pml  whom that seat must hear from, once seats have moved
 //	absent.pml    whom it may go without
 //	departed.pml  when it may go without a seat whose node has left the roster
+//	late.pml      when rebooted seats may commit such a departure by what their disks hold
+//	away.pml      why four providers wait after a power cut, if the fifth has only just gone
 //	farewell.pml  how siblings vouch for a seat that stopped cleanly
 //	tenures.pml   who turns away a machine that a seat has left behind
 //	move.pml      a seat that moves while leaders change

@@ -123,3 +123,13 @@ func TestEveryMajorityTurnsAwayAMachineThatWasLeftBehind(t *testing.T) {
 	effort.NeedsFull(t)
 	requireVerdicts(t, "tenures.pml", []string{"AS_BUILT"}, []string{"WITHOUT_SEAT", "NO_INHERITING"})
 }
+
+func TestRebootedSeatsMayCountTheirDisksLate(t *testing.T) {
+	effort.NeedsFull(t)
+	requireVerdicts(t, "late.pml", []string{"AS_BUILT"}, []string{"ANY_TERM", "ANY_END"})
+}
+
+func TestOnlyHardwareLetsFourResumeSoonAfterTheFifthHasGone(t *testing.T) {
+	effort.NeedsFull(t)
+	requireVerdicts(t, "away.pml", []string{"COUNTER"}, []string{"WAIT", "VACATE", "NOTE", "LEVEL"})
+}

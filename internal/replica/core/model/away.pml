@@ -1,0 +1,70 @@
+/*
+ * Rules by which four providers might resume from a power cut soon after the fifth, E, has gone down.
+ *
+ * Checked, all at once:
+ *   1. E clears a flight with any two others that it meets.
+ *   2. If E never came back and no disk is harmed, the four resume.
+ *   3. They never resume without a flight that was cleared.
+ *
+ * A disk is a number: the four have logged that E is away, or it has since synced E's return, or a flight too.
+ * After the cut E is down, and any two of the four may come back with any older disk.
+ *
+ * Spin finds an error under each of these rules but the last:
+ *   WAIT     they wait for E, as built for the first three minutes. This fails 2
+ *   VACATE   E counts again only once three others have synced its return, as built afterwards. This fails 1
+ *   NOTE     it counts once those that it meets have, and the four resume if none has. This fails 3
+ *   LEVEL    they resume if their disks are all alike. This fails 3
+ *   COUNTER  as NOTE, where hardware shows that a disk has gone back
+ */
+
+#define AWAY 1
+#define BACK 2
+#define CLEARED 3
+
+byte disk[4] = AWAY;
+
+active proctype pool() {
+	byte n, met, harmed, most;
+	byte least = CLEARED;
+	bool cleared, resumes;
+
+	for (n : 0 .. 3) {
+		if
+		:: disk[n] = BACK; met++
+		:: true
+		fi
+	}
+#ifdef VACATE
+	cleared = met >= 3;
+#else
+	cleared = met >= 2;
+#endif
+	assert(cleared || met < 2);
+
+	for (n : 0 .. 3) {
+		disk[n] = (cleared && disk[n] == BACK -> CLEARED : disk[n]);
+		if
+		:: harmed < 2 ->
+			harmed++;
+			disk[n]--;
+			do
+			:: disk[n] > 0 -> disk[n]--
+			:: break
+			od
+		:: true
+		fi;
+		most = (disk[n] > most -> disk[n] : most);
+		least = (disk[n] < least -> disk[n] : least)
+	}
+#ifdef WAIT
+	resumes = false;
+#elif defined(LEVEL)
+	resumes = most == least;
+#elif defined(COUNTER)
+	resumes = most == AWAY && harmed == 0;
+#else
+	resumes = most == AWAY;
+#endif
+	assert(resumes || met > 0 || harmed > 0);
+	assert(!resumes || !cleared || most == CLEARED)
+}
