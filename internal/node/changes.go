@@ -112,7 +112,7 @@ func (n *node) serveChanges() {
 	n.mesh.Network(mesh.Charter).Listen(nil, nil, func(_ string, conn net.Conn) {
 		defer conn.Close()
 		if conn.SetDeadline(time.Now().Add(changesTimeout(n.index.Charter()))) == nil {
-			standing, _ := readStanding(n.options.Dir) // Without it, the peer asks others.
+			standing, _ := ReadStanding(n.options.Dir) // Without it, the peer asks others.
 			n.changes().send(conn, standing.Uncertified...)
 		}
 	})

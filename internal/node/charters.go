@@ -22,8 +22,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// readStanding reads how far the node's charter is certified. A node that has seen no change has no such record.
-func readStanding(dir string) (charter.Standing, error) {
+// ReadStanding reads how far the node's charter is certified. A node that has seen no change has no such record.
+func ReadStanding(dir string) (charter.Standing, error) {
 	var s charter.Standing
 	if err := ReadJSON(within(dir, standingFile), &s); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return charter.Standing{}, err

@@ -11,19 +11,19 @@ import (
 	"github.com/airpact/airpact/internal/replica"
 )
 
-// droppedFile says what was lost. The alarm is up until an administrator deletes it.
-const droppedFile = "dropped-change.txt"
+// DroppedFile says what was lost. The alarm is up until an administrator deletes it.
+const DroppedFile = "dropped-change.txt"
 
 func (n *node) noteDropped(what string) {
 	n.log.Error(what)
-	n.save(droppedFile, func() error { return durable.WriteFile(n.path(droppedFile), []byte(what)) })
+	n.save(DroppedFile, func() error { return durable.WriteFile(n.path(DroppedFile), []byte(what)) })
 }
 
 // readDropped raises or ends the alarm.
 func (n *node) readDropped() {
 	var alarm *replica.Alarm
-	if what, err := os.ReadFile(n.path(droppedFile)); err == nil {
-		alarm = &replica.Alarm{Kind: "charter", Message: string(what) + ". Check that the charter is as intended, and then delete " + droppedFile + " in this node's folder"}
+	if what, err := os.ReadFile(n.path(DroppedFile)); err == nil {
+		alarm = &replica.Alarm{Kind: "charter", Message: string(what) + ". Check that the charter is as intended, and then delete " + DroppedFile + " in this node's folder"}
 	}
 	n.dropped.Store(alarm)
 }

@@ -33,7 +33,7 @@ func (n *node) identify() (err error) {
 	} else if err != nil {
 		return err
 	}
-	if n.standing, err = readStanding(n.options.Dir); err != nil {
+	if n.standing, err = ReadStanding(n.options.Dir); err != nil {
 		n.log.Warn("going on without the record of which charter is certified", "error", err)
 	}
 	if n.standing.Certified > n.charters.Present.Version { // An administrator has put back an old charter.

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -36,34 +35,18 @@ func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 		c.must(err)
 		return
 	}
-	c.noteChange(provider, amend)
 	if amend {
+		c.noteChange(charterChange{signers: signers})
 		c.journal.fault("amend the charter, signed by %v", signers)
 		err = c.amend(ctx, m, signers)
 	} else {
+		c.noteChange(charterChange{provider: provider})
 		c.journal.fault("replace the key of %s", m.ID)
 		err = m.RotateKey(ctx)
 	}
 	if err != nil {
 		c.journal.say("  it may not have been made: %v", err)
 	}
-}
-
-// noteChange remembers a change of the charter that a fork may undo.
-func (c *cluster) noteChange(provider string, amendment bool) {
-	switch {
-	case c.endLie == nil:
-	case amendment:
-		c.forkedChanges = append(c.forkedChanges, "made again: amendment ")
-	default:
-		c.forkedChanges = append(c.forkedChanges, "made again: an update of the key or nodes of "+provider+":")
-	}
-}
-
-// mayHaveDropped reports whether a change that was tried during a lie explains a charter alarm.
-func (c *cluster) mayHaveDropped(message string) bool {
-	unnamed := strings.Contains(message, "later ones hide whether it was")
-	return slices.ContainsFunc(c.forkedChanges, func(change string) bool { return unnamed || strings.Contains(message, change) })
 }
 
 func (c *cluster) amend(ctx context.Context, proposer *pool.Member, signers []string) error {
@@ -97,6 +80,7 @@ func (c *cluster) replaceNode(ctx context.Context) {
 		return
 	}
 	c.damaged = append(c.damaged, n)
+	c.noteChange(charterChange{provider: n.Provider})
 	if c.random.IntN(3) == 0 {
 		c.journal.fault("kill %s and replace its key", n.Name)
 		c.kill(n)
@@ -128,6 +112,7 @@ func (c *cluster) enrolAgain(ctx context.Context, m *pool.Member, n *pool.Node) 
 	if err := os.Rename(n.Dir, n.Dir+"-retired-"+time.Now().UTC().Format("150405.000")); err != nil { // for its log
 		return err
 	}
+	c.noteChange(charterChange{provider: n.Provider})
 	return errors.Join(m.EnrolNode(ctx, place), c.connect(n))
 }
 

@@ -57,8 +57,8 @@ type cluster struct {
 	beforeLie func() // ends the traffic that cannot be judged beside a liar
 	twin      *twin
 	endLie    func()
-	// forkedChanges has the changes of the charter that were tried during a lie, as an alarm would name them.
-	forkedChanges []string
+	// openChanges has the changes of the charter that some node may not have seen certified.
+	openChanges []charterChange
 }
 
 // rule is one fault's effect on the links.
@@ -350,6 +350,7 @@ func (c *cluster) settle(ctx context.Context) bool {
 		if len(lacks) == 0 {
 			c.damaged = nil
 			c.inspect(ctx)
+			c.closeChanges(ctx)
 			return true
 		}
 		if time.Now().After(deadline) {

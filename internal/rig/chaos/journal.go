@@ -46,7 +46,8 @@ type journal struct {
 	bare       []check.Outage // when too few providers could hold an entry to certify it
 	misdated   []check.Outage // from when a clock was moved until the pool was whole again
 	cleared    []time.Time
-	clearedAt  map[string]time.Time // the latest, by node
+	clearedAt  map[string]time.Time   // the latest, by node
+	prompt     map[string][]time.Time // those within promptAnswer, by node
 	calmStall  time.Duration
 	assured    []assured
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
@@ -74,7 +75,7 @@ func newJournal(progress io.Writer) *journal {
 	if progress == nil {
 		progress = io.Discard
 	}
-	return &journal{progress: progress, counts: map[string]int{}, clearedAt: map[string]time.Time{}}
+	return &journal{progress: progress, counts: map[string]int{}, clearedAt: map[string]time.Time{}, prompt: map[string][]time.Time{}}
 }
 
 func (j *journal) locked(do func()) {

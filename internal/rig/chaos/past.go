@@ -8,6 +8,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -35,6 +36,8 @@ type moment struct {
 	at                        time.Time
 	area                      client.Area
 	reservation, token, state string
+	// steps is the flight's whole timeline.
+	steps []client.Step
 }
 
 // past is the moments that a run has noted.
@@ -126,6 +129,7 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 	}
 	wrong := fmt.Errorf("%s has the steps %+v, and queries showed %+v", f.Reservation, steps, shown)
 	var moments []moment
+	start.steps = steps
 	present, rest, gap := start, shown, false
 	for _, step := range steps {
 		if step.Event == "unrecorded" {
@@ -141,7 +145,7 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 			last.at = step.At.Add(-time.Microsecond)
 			moments = append(moments, present, last)
 		}
-		present.at = slices.MaxFunc([]time.Time{present.at, step.At, step.AtLatest}, time.Time.Compare) // By then it had surely been taken.
+		present.at = latestOf(present.at, step.At, step.AtLatest) // By then it had surely been taken.
 		present.token, present.state, rest, gap = rest[i].Token, rest[i].State, rest[i+1:], false
 	}
 	if (len(rest) > 0) != gap {
@@ -272,12 +276,35 @@ func (p *past) ask(ctx context.Context, q question) error {
 		return err
 	}
 	p.journal.locked(func() { p.journal.recalled++ })
-	// A version is also listed, as in doubt, for as long as its end may have waited. The dates themselves must be the timeline's.
-	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool {
-		return h.ID != q.reservation || h.InDoubt && !q.at.Before(h.Until)
-	})
-	if (q.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != q.token || held[0].State != q.state) {
-		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", q.Nodes[q.node].Name, held, q.at, q.reservation, q.state, q.token)
+	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != q.reservation })
+	if err := p.checkHoldings(q.moment, held); err != nil {
+		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q: %v", q.Nodes[q.node].Name, held, q.at, q.reservation, q.state, q.token, err)
+	}
+	return nil
+}
+
+// checkHoldings demands the timeline's version. Any other must be one that had gone, and whose end is rightly in doubt.
+func (p *past) checkHoldings(m moment, held []client.Holding) error {
+	var dated []client.Holding
+	for _, h := range held {
+		if err := p.checkDoubts(h, m.steps); err != nil {
+			return err
+		}
+		gone := !m.at.Before(h.Until)
+		switch {
+		case m.at.Before(h.From), gone && !m.at.Before(h.UntilLatest):
+			return errors.New("a holding is of another time")
+		case h.InDoubt != (gone || m.at.Before(h.FromLatest)):
+			return errors.New("in_doubt does not follow from a holding's dates")
+		case !gone:
+			dated = append(dated, h)
+		}
+	}
+	if m.token == "" && len(dated) == 0 {
+		return nil
+	}
+	if len(dated) != 1 || dated[0].Token != m.token || dated[0].State != m.state {
+		return errors.New("that is not the timeline's version")
 	}
 	return nil
 }

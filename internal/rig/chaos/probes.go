@@ -36,10 +36,10 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 			}
 			id, plan := fmt.Sprintf("%s%s-probe-%d-%d", check.Marker(p.ID), s.name, lane, n), s.lone(p, lane, n)
 			calls.Go(func() {
-				if n%3 == 2 {
+				if sent := time.Now(); n%3 == 2 {
 					fileAndRegret(ctx, p, node, id, plan)
 				} else if _, err := p.operator.At(node).File(ctx, id, plan); err == nil {
-					j.locked(func() { j.cleared, j.clearedAt[p.Nodes[node].Name] = append(j.cleared, time.Now()), time.Now() })
+					j.noteCleared(p.Nodes[node].Name, sent)
 				}
 			})
 		}
@@ -52,6 +52,16 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 			lanes++
 		}
 	}
+}
+
+func (j *journal) noteCleared(node string, sent time.Time) {
+	j.locked(func() {
+		now := time.Now()
+		j.cleared, j.clearedAt[node] = append(j.cleared, now), now
+		if now.Sub(sent) <= promptAnswer {
+			j.prompt[node] = append(j.prompt[node], now)
+		}
+	})
 }
 
 // fileAndRegret gives up on a filing within 100 ms, and cancels it at the next
