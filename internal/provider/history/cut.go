@@ -100,7 +100,7 @@ func (m *minute) take(c change, s index.Settlement) {
 	if old := c.old; old != nil {
 		h := m.holding(old, c.date)
 		// Dates move only at a reading. A plan that came and went between two would have no time at all.
-		fleeting := h.until <= h.from && (c.next == nil || c.next.Token != old.Token)
+		fleeting := c.date <= max(startOf(old), m.came[old.Cursor]) && (c.next == nil || c.next.Token != old.Token)
 		if (s.Late || fleeting) && h.from < s.By {
 			h.UntilLatest = s.By
 		}
@@ -166,8 +166,13 @@ func newMinute(from int64, after uint64) *minute {
 	return &minute{from: from, after: after, came: map[uint64]int64{}, cameBy: map[uint64]int64{}, brief: map[string]int{}}
 }
 
-// inheritDoubts takes over those that outlast the minute before.
+// inheritDoubts takes over those that outlast the minute before, and the dates of plans that had no time in it.
 func (m *minute) inheritDoubts(last *minute) {
+	for cursor, at := range last.came {
+		if at == m.from {
+			m.came[cursor] = at
+		}
+	}
 	for cursor, by := range last.cameBy {
 		if by > m.from {
 			m.came[cursor], m.cameBy[cursor] = last.came[cursor], by

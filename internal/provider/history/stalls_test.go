@@ -106,6 +106,28 @@ func TestAFlightThatCameAndWentBetweenTwoReadingsIsListed(t *testing.T) {
 	})
 }
 
+func TestALastingFlightThatGoesAsAPageBeginsIsInNoDoubt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const flights = 12
+		for flight := range flights {
+			w.file(flight+4, 0, time.Hour)
+		}
+		w.wait(time.Until(time.Now().Truncate(time.Minute).Add(2 * time.Minute)))
+		var samples []sample
+		for flight := range flights {
+			w.cancel(flight + 4)
+			samples = append(samples, w.sample())
+			w.wait(50 * time.Millisecond)
+		}
+		w.wait(2 * time.Minute)
+		for _, s := range samples {
+			answer, err := w.ask(names[0], s.at)
+			require.NoError(t, err)
+			require.Empty(t, doubted(answer))
+		}
+	})
+}
+
 // A keeper that starts in an empty folder stands for a node that has lost its disk, and caught up from a peer's snapshot.
 func TestAMinuteInWhichEveryNodeLosesItsDiskInTurnIsKept(t *testing.T) {
 	inWorld(t, func(w *world) {
