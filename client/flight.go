@@ -18,6 +18,8 @@ type FlightRequest struct {
 	// clears with the least delay is granted. Each further cruising height of a Route counts as one.
 	Alternatives []Alternative `json:"alternatives,omitempty"`
 	Priority     int           `json:"priority,omitempty"`
+	// MayOutrank, unless it is nil, has the only reservations that the filing may be cleared over.
+	MayOutrank []string `json:"may_outrank,omitzero"`
 	// Details is any JSON object. It never leaves the provider. A change that has none keeps the flight's.
 	Details json.RawMessage `json:"details,omitempty"`
 	// DelayUpToS lets the pool grant the earliest clear departure within this many seconds.

@@ -8,6 +8,8 @@ Found by independent testing of 89deb96 in a browser.
 
 **Fix.** A button carries the warnings that stood beside it. Every try checks afresh, and sends nothing if there is another.
 
-**Cost.** One more dry run for each filing. A rival that files between that check and the filing is still displaced, since the API has no filing that is conditional on whom it displaces. Filing at priority 0 and then raising it would not close the gap: a rival at a priority between the two could file between the writes. `TestKnownIssueAFilingDisplacesAFlightThatCameAfterItsLastCheck` shows it.
+That left a rival who filed between the check and the filing. Filing at priority 0 and then raising it would not close the gap: a rival at a priority between the two could file between the writes. But the index already demands the token of every flight that a plan overlaps, and it was the provider that supplied them unasked. So the page names whom it may displace, in `may_outrank`, and the provider supplies no other's token. The log's commands are as they were.
 
-**Test.** `TestConsoleCallsNoLessThanAFlightClear/aPressDisplacesOnlyWhomItNamed`.
+**Cost.** One more dry run for each filing, and one more round of the log for a filing with `may_outrank` that overlaps anything. A verdict of “over” so many flights names none, and sets no condition. Sky that is held for a drone outside its plan has no token, so neither the page nor the condition covers it.
+
+**Test.** `TestConsoleCallsNoLessThanAFlightClear/aPressDisplacesOnlyWhomItNamed` and `aRivalFilesAfterTheLastCheck`, and `TestAFilingOutranksOnlyWhomItNames`.

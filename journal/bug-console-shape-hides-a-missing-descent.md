@@ -1,4 +1,4 @@
-# The console: a plan's shape can hide that it has no descent (partly open)
+# The console: a plan's shape can hide that it has no descent
 
 Found by independent testing of 7a8e08c1 in a browser.
 
@@ -6,8 +6,10 @@ Found by independent testing of 7a8e08c1 in a browser.
 
 **Cause.** A flight stores only volumes, so [the page goes by their shape](bug-console-delay-adds-no-climb.md). The first is one volume, as an area is. The second ends in a column of circles, as a landing on a hill does.
 
-**Fix.** The tab that files a route remembers what it lacks. Any other tab still goes by the shape, so the bug is open there. No rule on shapes can tell these plans from sound ones, and a warning on every delay would tell nothing. A whole fix must store the route's ends with the flight, which changes the book's records and was not tried.
+**Fix.** No rule on shapes can tell these plans from sound ones. So a shape may show that a plan stays aloft, and never that it reaches the ground. The tab that files a route remembers its ends, and only that tab says a green “Clear” of a delay. Any other says “Clear for these volumes”, and why.
 
-**Cost.** One small entry in the tab's storage for each route filed.
+Storing the ends in the book was rejected. It would say nothing of a plan that was filed as volumes, or by an earlier release. Those need this rule all the same.
 
-**Test.** `TestConsoleHoldsAtItsEdges/aDelayedShortRouteStaysAloft`, and `TestKnownIssueAnotherTabCallsADelayedShortRouteClear` for what is open.
+**Cost.** One small entry in the tab's storage for each route filed. A sound plan is not green in another tab.
+
+**Test.** `TestConsoleHoldsAtItsEdges/aDelayedShortRouteStaysAloft` and `aShortRouteIsDelayedInAnotherTab`.

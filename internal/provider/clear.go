@@ -26,6 +26,8 @@ type Request struct {
 	// AtHeight, if set, returns Plan with its cruise so much higher, or nil. It is for a refusal's advice.
 	AtHeight func(byM float64) *geo.Plan
 	Priority int
+	// MayOutrank, unless it is nil, has the only reservations that a flight may be cleared over.
+	MayOutrank map[index.ID]bool
 	// WindowUS is the longest acceptable delay.
 	WindowUS int64
 	// Details is a flight's private JSON object. A change that has none keeps the flight's.
@@ -68,6 +70,8 @@ func (r *Request) check(c Caller) error {
 		return invalid("priority", "must not be negative")
 	case r.WindowUS < 0 || r.WindowUS > index.MaxWindow:
 		return invalid("delay_up_to_s", "must be between 0 and %d", index.MaxWindow/1e6)
+	case r.MayOutrank != nil && (r.WindowUS > 0 || r.Alternatives != nil): // A token that is harmless to one plan may not be to another.
+		return invalid("may_outrank", "goes only with one plan, and no delay")
 	case len(r.Key) > index.MaxKey:
 		return invalid("key", "has %d tokens; the limit is %d", len(r.Key), index.MaxKey)
 	case len(r.Details) > MaxDetailsBytes:
@@ -106,6 +110,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}}, commit: *r.commit(), replaces: r.IfMatch != ""}
 	a.commit.ID, a.commit.Source, a.commit.IfMatch = id, index.FromFlight, ifMatch(r.IfMatch)
+	a.mayOutrank = r.MayOutrank
 	a.setRequest(r)
 	if keepsDetails && r.IfMatch == "*" {
 		a.ofAnyVersion = r
@@ -144,7 +149,10 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		if err := a.noteRefusal(ctx, c, t.Lineage, v); err != nil {
 			return nil, false, err
 		}
-		if a.keyIsCostly && len(v.Conflicts) > 0 { // The operator has no part in the tokens that this node lacked.
+		if len(a.inTheWay) > 0 {
+			return nil, false, a.refuseFor(a.inTheWay)
+		}
+		if a.learnsKey() && len(v.Conflicts) > 0 { // The operator has no part in the tokens that this node lacked.
 			v.Missed = v.Conflicts
 		}
 		return nil, false, p.refusal(ctx, v, &a.commit, r)
@@ -221,7 +229,13 @@ type filing struct {
 	ofAnyVersion *Request
 	// keyIsCostly says that the search for its key has run out of time.
 	keyIsCostly bool
+	// mayOutrank is the request's, and inTheWay has the flights that it lacked at the last verdict: see outranking.go.
+	mayOutrank map[index.ID]bool
+	inTheWay   []*index.Entry
 }
+
+// learnsKey reports whether the filing takes its tokens from verdicts, and not from the local index.
+func (a *filing) learnsKey() bool { return a.keyIsCostly || a.mayOutrank != nil }
 
 // verdict makes attempts until one has a final verdict. If that is OK, a.saving is of the same attempt.
 func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
@@ -246,7 +260,10 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 			return nil, ErrTooLong
 		}
 		return &a.commit, nil
-	}, func(v *index.Verdict) bool { return isTemporaryOrMissed(v) || a.lackedDrone(ctx, v) })
+	}, func(v *index.Verdict) bool {
+		a.inTheWay = a.unnamed(ctx, v)
+		return len(a.inTheWay) == 0 && (isTemporaryOrMissed(v) || a.lackedDrone(ctx, v))
+	})
 }
 
 // lackedDrone reports whether a change was refused by a closure over its drone, which this node has heard of only since.

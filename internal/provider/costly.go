@@ -94,7 +94,7 @@ func (p *Provider) judgeAlone(ctx context.Context, reader *index.Reader, c *inde
 // takeKey gives a filing's next attempt the tokens that it needs. Finding them can cost as much as
 // the plan's own search, which no ticket would help with. It then takes those that a verdict has missed.
 func (a *filing) takeKey(ctx context.Context, last *index.Verdict) {
-	if !a.keyIsCostly {
+	if !a.learnsKey() {
 		if deadline, ok := ctx.Deadline(); ok {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/10)

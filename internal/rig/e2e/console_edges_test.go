@@ -8,15 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestConsoleHoldsAtItsEdges(t *testing.T) {
-	atDesks(t, anEarlyDroneIsUnderWay, aFilesOwnHeightsAreAboveTheGround, aDelayedShortRouteStaysAloft, aSmallPhoneTakesTheFirstTap)
-}
-
-func TestKnownIssueAnotherTabCallsADelayedShortRouteClear(t *testing.T) {
-	atDesks(t, aShortRouteIsDelayedInAnotherTab)
+	atDesks(t, anEarlyDroneIsUnderWay, aFilesOwnHeightsAreAboveTheGround, aDelayedShortRouteStaysAloft, aSmallPhoneTakesTheFirstTap,
+		aShortRouteIsDelayedInAnotherTab, aHalfTypedGroundAsksForTheTakeOff)
 }
 
 func anEarlyDroneIsUnderWay(d *desk) {
@@ -71,7 +67,9 @@ func aShortRouteIsDelayedInAnotherTab(d *desk) {
 	d.run("sessionStorage.clear()")
 	d.visit("about:blank")
 	d.open(d.home.URL, d.credential.Token)
-	known.Issue(d.t, d.verdictOnDelay("short") != "Clear", "a delayed plan with no climb or descent is called Clear")
+	require.Equal(d.t, "Clear for these volumes", d.verdictOnDelay("short"))
+	d.sees("#verdict", "cannot tell whether they reach the ground")
+	require.Nil(d.t, d.run(`return $("#verdict .good")?.innerText ?? null`))
 }
 
 func aSmallPhoneTakesTheFirstTap(d *desk) {
@@ -83,18 +81,16 @@ func aSmallPhoneTakesTheFirstTap(d *desk) {
 	}
 }
 
-func TestKnownIssueABoxThatIsAskedForMovesTheOneBeingTypedIn(t *testing.T) {
-	atDesks(t, aHalfTypedGroundAsksForTheTakeOff)
-}
-
 func aHalfTypedGroundAsksForTheTakeOff(d *desk) {
 	d.openMission("typed", "38.92")
 	d.set("duration_s", "600")
 	d.sees("#verdict", "File this flight")
 	d.run(`$("#plan-more").open = true; $("[name=finish]").scrollIntoView(); $("[name=ground_elevation_m]").focus()`)
-	const top = "return Math.round(document.activeElement.getBoundingClientRect().top)"
-	before := d.run(top)
+	const place = "const {left, top} = document.activeElement.getBoundingClientRect(); return [left, top].map(Math.round)"
+	before := d.run(place)
 	d.keys("4")
-	d.until(`$("#plan-asked [name=takeoff_elevation_m]")`)
-	known.Issue(d.t, d.run(top) == before, "the box moved while it was typed in")
+	d.until(`$("[name=takeoff_elevation_m]").ariaInvalid === "true"`)
+	require.Equal(d.t, before, d.run(place))
+	d.run(`$("#plan-more").open = false`)
+	d.until(`$("#plan-asked [name=takeoff_elevation_m]") && $("#plan-asked [name=ground_elevation_m]")`)
 }

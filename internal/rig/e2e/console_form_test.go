@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -10,12 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestConsoleCallsNoLessThanAFlightClear(t *testing.T) {
 	atDesks(t, aMissionThatEndsAloft, aNewRouteAwayFromItsDrone, aDelayAddsNoClimb, aDelayAddsNoClimbToARaisedArea, aPressDisplacesOnlyWhomItNamed,
-		nothingIsGuessed, theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
+		aRivalFilesAfterTheLastCheck, aSoundNewRouteIsClear, nothingIsGuessed, theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
 }
 
 func (d *desk) fill(values map[string]string) {
@@ -71,6 +71,25 @@ func aNewRouteAwayFromItsDrone(d *desk) {
 	require.NotContains(d.t, d.sees("#verdict", "Change this flight"), "outside")
 }
 
+func aSoundNewRouteIsClear(d *desk) {
+	d.fly("sound", 38.64, 38.64)
+	reporting, stop := context.WithCancel(d.t.Context())
+	defer stop()
+	go func() { // A drone that fell silent would become nonconforming, under a new token.
+		for ; reporting.Err() == nil; time.Sleep(250 * time.Millisecond) {
+			_, _ = d.own.ReportPosition(reporting, "sound", client.Position{Point: client.LngLat{-97.2, 38.64}, AltitudeM: 871, Status: client.StatusAirborne})
+		}
+	}()
+	d.change("sound")
+	d.typePoints("38.64")
+	d.fill(map[string]string{
+		"altitude_m": "900", "above": "sea_level", "ends": "lands", "climb_m_s": "2", "descent_m_s": "2", "ground_elevation_m": "400",
+		"time_margin_s": "900", "depart": time.Now().UTC().Format(inputLayout),
+	})
+	d.press("Use the default margins")
+	d.until(`$("#verdict h3.good")?.innerText === "Clear"`)
+}
+
 func aDelayAddsNoClimb(d *desk) {
 	d.plan("aloft", "38.70", 900)
 	d.press("File this flight")
@@ -96,10 +115,6 @@ func aDelayAddsNoClimbToARaisedArea(d *desk) {
 	d.sees("#verdict", "Clear aloft only")
 }
 
-func TestKnownIssueAFilingDisplacesAFlightThatCameAfterItsLastCheck(t *testing.T) {
-	atDesks(t, aRivalFilesAfterTheLastCheck)
-}
-
 func aRivalFilesAfterTheLastCheck(d *desk) {
 	d.plan("urgent", "38.74", 900)
 	d.set("priority", "1")
@@ -109,7 +124,8 @@ func aRivalFilesAfterTheLastCheck(d *desk) {
 	d.file(d.rival, "meanwhile", over(38.74, departure))
 	d.release()
 	d.until(`!document.body.classList.contains("filing")`)
-	known.Issue(d.t, len(mustRead(d.t, d.rival, "meanwhile").Flags) == 0, "a flight that the page had not named was displaced")
+	require.Empty(d.t, mustRead(d.t, d.rival, "meanwhile").Flags)
+	require.Contains(d.t, d.sees("#verdict", "Displaces 1 flight"), "Not filed")
 }
 
 func aPressDisplacesOnlyWhomItNamed(d *desk) {
@@ -149,9 +165,11 @@ func theFormStaysStill(d *desk) {
 		d.run(`const box = $("[name=%s]"); box.scrollIntoView({block: "center"}); box.focus(); box.select();
 			const top = () => Math.round(box.getBoundingClientRect().top);
 			window.tops = new Set([top()]); document.oninput = () => tops.add(top())`, name)
-		d.keys("44")
+		d.keys("1")
+		d.until(`$("#verdict h3").innerText !== "Checking…"`) // 1 m/s is refused.
+		d.keys("1")
 		d.sees("#verdict", "File this flight")
-		require.Equal(d.t, "44", d.valueOf(name))
+		require.Equal(d.t, "11", d.valueOf(name))
 		require.Len(d.t, d.run("document.oninput(); return [...tops]"), 1, name)
 	}
 

@@ -170,6 +170,22 @@ func standingOf(e *Entry) *survey {
 	return &survey{request: request{purpose: forStanding, self: e.ID, asked: e.Plan, rivalry: rivalry{priority: e.Priority}}}
 }
 
+// StillOverlapping returns those of some entries whose overlap with a plan is not over. If time runs out, it returns them all.
+func (r *Reader) StillOverlapping(p *geo.Plan, overlapped []*Entry) []*Entry {
+	now := r.s.shownNow.Load()
+	if start, _ := p.Span(); start >= now || len(overlapped) == 0 {
+		return overlapped
+	}
+	v := &survey{request: request{purpose: forListing, asked: p}}
+	still, err := result(r, v.read(r.s, r.meter).entries(now))
+	if err != nil {
+		return overlapped
+	}
+	return slices.DeleteFunc(slices.Clone(overlapped), func(e *Entry) bool {
+		return r.s.get(e.ID) == e && !slices.Contains(still, e) // The survey knows only the present version.
+	})
+}
+
 // Overlapping is Reader.Overlapping with no deadline.
 func (x *Index) Overlapping(e *Entry) []*Entry {
 	entries, _ := x.Reader(context.Background()).Overlapping(e)

@@ -24,6 +24,7 @@ type planInput struct {
 	Route        *routeInput       `json:"route"`
 	Alternatives alternativesInput `json:"alternatives"`
 	Priority     number            `json:"priority"`
+	MayOutrank   []string          `json:"may_outrank"`
 	Details      jsontext.Value    `json:"details"`
 	DelayUpToS   number            `json:"delay_up_to_s"`
 	Page         string            `json:"page"`
@@ -47,7 +48,28 @@ func (c *Call) readPlan() (*provider.Request, error) {
 	if err != nil {
 		return nil, err
 	}
+	if request.MayOutrank, err = mayOutrankOf(in.MayOutrank); err != nil {
+		return nil, err
+	}
 	return request, c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
+}
+
+// mayOutrankOf tells an empty list from none.
+func mayOutrankOf(reservations []string) (named map[index.ID]bool, _ error) {
+	if len(reservations) > index.MaxKey {
+		return nil, invalid("may_outrank", fmt.Sprintf("may name at most %d reservations", index.MaxKey))
+	}
+	if reservations != nil {
+		named = map[index.ID]bool{}
+	}
+	for _, text := range reservations {
+		id, err := index.ParseID(text)
+		if err != nil {
+			return nil, invalid("may_outrank", "must be a list of reservations' ids")
+		}
+		named[id] = true
+	}
+	return named, nil
 }
 
 // request reads what flights and raw commits have in common.

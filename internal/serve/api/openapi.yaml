@@ -1584,6 +1584,7 @@ components:
               volumes: {$ref: "#/components/schemas/Volumes"}
               route: {$ref: "#/components/schemas/Route"}
         priority: {type: integer, minimum: 0}
+        may_outrank: {type: array, items: {type: string}, description: "If given, the only reservations that the filing may be cleared over. A dry run ignores it."}
         details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them."}
         delay_up_to_s: {type: number, format: double, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
         page: {type: string, description: The same as the parameter.}

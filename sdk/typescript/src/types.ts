@@ -163,6 +163,8 @@ export interface components {
                 route: components["schemas"]["Route"];
             }))[];
             priority?: number;
+            /** @description If given, the only reservations that the filing may be cleared over. A dry run ignores it. */
+            may_outrank?: string[];
             /** @description Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them. */
             details?: {
                 [key: string]: unknown;

@@ -318,6 +318,9 @@ class Plan(BaseModel):
     """Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it
     out keeps the flight's, and `{}` erases them.
     """
+    may_outrank: list[str] | None = None
+    """If given, the only reservations that the filing may be cleared over. A dry run ignores it."""
+
     page: str | None = None
     """The same as the parameter."""
 

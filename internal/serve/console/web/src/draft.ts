@@ -5,7 +5,7 @@ import { bySeaLevel, call, Refusal } from "./api";
 import { byId, field } from "./dom";
 import { iso, startOf } from "./format";
 import { now } from "./pool";
-import { type Ends, endsOf, isLevel } from "./profile";
+import { type Ends, endsOf, filedEnds, isLevel } from "./profile";
 import { hasRoute, path, sketch } from "./route";
 import type { Flight, Gaps, Volume } from "./types";
 
@@ -33,6 +33,8 @@ export interface Plan {
   lacks?: string;
   /** Only a route has this. */
   ends?: Ends;
+  /** Its volumes are all that is known of its way from the ground and back. */
+  endsUnknown?: boolean;
 }
 
 /** Names the boxes that must be filled in before a plan can be checked. */
@@ -88,18 +90,21 @@ export function arrange(original: Original | undefined): void {
   // Only the dispatcher knows whether the new route of a drone in the air starts at its pad, or where it is.
   if (!(original && underWay(original))) field(form, "ends").value ||= "both";
   field(form, "flight").readOnly = original !== undefined;
-  for (const input of boxes()) {
-    input.ariaInvalid = null;
-    if (isOfPlace(input.name) && input.value !== "") bringOut(input);
-  }
+  for (const input of boxes()) input.ariaInvalid = null;
+  unfold();
 }
 
 /** These are true of one place only, so they are never folded away while they count. */
 const isOfPlace = (name: string) => name === "home" || name.endsWith("_elevation_m");
 
-/** Moves a box from among the further settings, unless it is being typed in: that would take the keyboard from it. */
+/** Moves a box from among the further settings, unless one of those is being typed in: that would move it, or take the keyboard from it. */
 function bringOut(input: HTMLInputElement): void {
-  if (input.closest("details") && input !== document.activeElement) byId("plan-asked").append(labelOf(input.name)!);
+  if (input.closest("details") && !document.activeElement?.matches("details[open] [name]")) byId("plan-asked").append(labelOf(input.name)!);
+}
+
+/** Brings out the boxes that must stay in sight. */
+export function unfold(): void {
+  for (const input of boxes()) if (input.ariaInvalid || (isOfPlace(input.name) && input.value !== "")) bringOut(input);
 }
 
 /** Marks a box, and brings it out from among the further settings. */
@@ -189,7 +194,7 @@ function movedPlan(original: Original, priority: number): Plan {
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
   const departMs = startOf(flight.volumes) + delayMs;
   const lacks = raiseM === 0 && !original.raised ? lackOf(endsOf(flight, shown), original) : "no climb or descent for its new height";
-  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks };
+  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks, endsUnknown: !filedEnds(flight) };
 }
 
 const isOutOfRange = ({ validity }: HTMLInputElement) => validity.rangeOverflow || validity.rangeUnderflow;

@@ -18,6 +18,8 @@ export interface Filing {
   token?: string;
   /** What its sender was warned of. */
   warnings: string[];
+  /** The only reservations that it may be cleared over. */
+  mayOutrank?: string[];
 }
 
 /** The flight, if the request is in force, or else what to tell its sender. An error leaves the outcome unknown. */
@@ -29,11 +31,12 @@ function refusalIn(error: unknown): Refusal {
   throw error;
 }
 
-async function put({ id, request, detailsText, token }: Filing): Promise<Flight> {
-  return JSON.parse(await callForText("PUT", flightPath(id), withMember(JSON.stringify(request), "details", detailsText), token));
+async function put({ id, request, detailsText, token, mayOutrank }: Filing): Promise<Flight> {
+  return JSON.parse(await callForText("PUT", flightPath(id), withMember(JSON.stringify({ ...request, may_outrank: mayOutrank }), "details", detailsText), token));
 }
 
 function notFiled(refusal: Refusal): string {
+  if (refusal.message.includes("may_outrank")) return "Not filed: it would displace a flight that came after its last check.";
   const why = { 428: "you have another flight with this id", 412: "it has been changed or activated meanwhile. Open it again from its card" }[refusal.status];
   return `Not filed: ${why ?? inPageWords(messageOf(refusal))}.`;
 }

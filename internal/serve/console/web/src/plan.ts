@@ -5,7 +5,7 @@ import { isRefused, messageOf, poll, readFlight, Refusal } from "./api";
 import { showFlight } from "./card";
 import { withMember } from "./details";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, margins, numberIn, type Original, type Plan, readPlan } from "./draft";
+import { arrange, boxes, forget, form, margins, numberIn, type Original, readPlan, unfold } from "./draft";
 import { type Filing, type Outcome, sendAgain, sendFirst } from "./filing";
 import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
@@ -15,7 +15,7 @@ import { isLevel, rememberEnds } from "./profile";
 import { hasRoute, type Path, path, setPath, startRoute } from "./route";
 import { mayBeCut, wasRaised } from "./timeline";
 import { type Flight, isClosed } from "./types";
-import { type Judged, judge, showChecking, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
+import { type Judged, judge, mayOutrankOf, showChecking, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
 
 const settleMs = 250;
 /** How long a check may take before the last one's verdict is no longer vouched for. */
@@ -85,7 +85,7 @@ async function check(): Promise<void> {
     if (mine !== edition) return;
     // A button that is held down outlasts its verdict, so it consents only to the warnings that stood beside it.
     const warnings = warningsOf(judged, original);
-    shown = { judged, press: () => mine === edition && file(plan, warnings) };
+    shown = { judged, press: () => mine === edition && file(judged, warnings) };
     showJudged(judged, original, shown.press, notice);
   } catch (error) {
     if (mine !== edition) return;
@@ -115,12 +115,13 @@ function edited(why?: string): void {
 /** A flight's note as its box holds it, with one kind of line break. */
 const noteOf = (flight?: Flight) => (typeof flight?.details?.note === "string" ? flight.details.note.replace(/\r\n?/g, "\n") : "");
 
-function file(plan: Plan, warnings: string[]): void {
+function file(judged: Judged, warnings: string[]): void {
+  const { plan } = judged;
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
   const flight = original?.flight;
   const detailsText = note === noteOf(flight) ? flight?.detailsText : withMember(flight?.detailsText, "note", note ? JSON.stringify(note) : undefined);
   const sent = { id, request: plan.request, detailsText, departMs: plan.departMs, startMs: startOf(plan.shown), ends: plan.ends, token: flight?.token, warnings };
-  void send(sent, sendFirst);
+  void send({ ...sent, mayOutrank: mayOutrankOf(judged, original) }, sendFirst);
 }
 
 function setFiling(sent: Filing | undefined): void {
@@ -230,6 +231,7 @@ export function startPlan(): () => void {
   const saved = sessionStorage.getItem(storageKey);
   field(form, "priority").max = String(pool.session?.max_priority ?? 0);
   form.onsubmit = (event) => event.preventDefault();
+  byId("plan-more").ontoggle = unfold;
   form.oninput = ({ target }) => {
     const input = target as HTMLInputElement;
     departureChosen ||= input.name === "depart";

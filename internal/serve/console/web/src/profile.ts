@@ -23,21 +23,23 @@ function startsWithClimb(volumes: Volume[]): boolean {
   return topM - foot.floor_m > Math.min(...volumes.map((v) => v.ceiling_m - v.floor_m)) + levelM;
 }
 
-/** A delay keeps a plan's last outline, and a colleague's new route seldom does. */
+/** A delay keeps the places and heights of a plan's ends, and a colleague's new plan keeps them only if it starts and ends alike. */
 function endsKey({ reservation, volumes }: Flight): string {
-  const last = volumes.at(-1);
-  return `airpact-ends ${reservation} ${JSON.stringify(last?.circle ?? last?.polygon)}`;
+  const ends = [volumes[0], volumes.at(-1)].map((v) => [v?.circle ?? v?.polygon, v?.floor_m, v?.ceiling_m]);
+  return `airpact-ends ${reservation} ${JSON.stringify(ends)}`;
 }
 
 /** A short route has the shape of an area, and a drop to a hover that of a descent. So the tab keeps what the route itself said. */
 export const rememberEnds = (flight: Flight, ends: Ends) => sessionStorage.setItem(endsKey(flight), JSON.stringify(ends));
 
-/** Unless more is remembered, a plan with one outline is an area and no route, and its heights are its operator's own. */
+export const filedEnds = (flight: Flight): Ends | null => JSON.parse(sessionStorage.getItem(endsKey(flight)) ?? "null");
+
+/** The ends that are known to be in the air. A plan with one outline may be an area, whose heights are its operator's own. */
 export function endsOf(flight: Flight, volumes: Volume[]): Ends {
-  const filed: Partial<Ends> = JSON.parse(sessionStorage.getItem(endsKey(flight)) ?? "{}");
+  const filed = filedEnds(flight);
   const isRoute = volumes.some((v) => !sameOutline(v, volumes[0]!));
   return {
-    starts_aloft: filed.starts_aloft || (isRoute && !startsWithClimb(volumes)),
-    ends_aloft: filed.ends_aloft || (isRoute && !startsWithClimb([...volumes].reverse())),
+    starts_aloft: filed?.starts_aloft || (isRoute && !startsWithClimb(volumes)),
+    ends_aloft: filed?.ends_aloft || (isRoute && !startsWithClimb([...volumes].reverse())),
   };
 }

@@ -45,6 +45,7 @@ export interface Flight {
   legs: { region: string; start: string }[];
   custodian: string;
   assurance: "certified" | "majority";
+  outranks: string[];
   flags: { reason: string; reservation: string }[];
   handoff_overdue?: string;
   details?: { note?: unknown };

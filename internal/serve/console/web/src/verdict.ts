@@ -55,6 +55,10 @@ export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now(
 export const warningsOf = ({ plan, displaced, astray }: Judged, original?: Original) =>
   [...(hasLeft(plan, original) ? ["late"] : []), ...(astray ? [astray] : []), ...(displaced?.conflicts ?? []).map((r) => r.id)];
 
+/** A rival may file after the last check, so a filing names whom it may displace. That is anyone if they are too many to list. */
+export const mayOutrankOf = ({ displaced }: Judged, original?: Original) =>
+  displaced && !displaced.next ? [...displaced.conflicts.map((r) => r.id), ...(original?.flight.outranks ?? [])] : undefined;
+
 const noneIf = (status: number) => (error: unknown): never[] => {
   if (error instanceof Refusal && error.status === status) return [];
   throw error;
@@ -170,6 +174,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
     notice !== undefined && make("p", "warn", notice),
     short && make("p", "warn", "This plan may have been granted with its first part cut off, as one is whose departure has passed. A delay does not bring that part back, so the take-off point may not be held. Draw or open the route again to hold all of it."),
     isClear(found) && plan.lacks !== undefined && make("p", "warn", `This plan holds ${plan.lacks}. A drone that leaves it to take off or land is off its plan, and may meet another.`),
+    isClear(found) && plan.endsUnknown === true && plan.lacks === undefined && make("p", "", "A flight stores only its volumes, so this page cannot tell whether they reach the ground."),
     astray !== undefined && make("p", "warn", astray),
     mayOverlap && make("p", "warn", "An activated flight may keep an overlap that it has, so its flags may stay."),
   );
@@ -196,7 +201,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
     return verdict("warn", "Its start may be gone", said, button("other", file, `${action} only what the map shows`), ...rest);
   }
   if (isClear(found)) {
-    const doubts = [overdue && "Checking again…", notice && "Look again", mayOverlap && "Allowed", plan.lacks && "Clear aloft only"];
+    const doubts = [overdue && "Checking again…", notice && "Look again", mayOverlap && "Allowed", plan.lacks && "Clear aloft only", plan.endsUnknown && "Clear for these volumes"];
     const title = doubts.find(Boolean) || "Clear";
     return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), ...rest);
   }

@@ -1,0 +1,33 @@
+package provider_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func TestAFilingOutranksOnlyWhomItNames(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		named := w.file(rival, operator, "named", w.request(inAlpha))
+		other := w.file(rival, operator, "other", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha)})
+		w.file(rival, operator, "passed", &provider.Request{Plan: w.plan(-time.Hour, time.Hour, inAlpha, inBravo)})
+		w.wait(time.Minute)
+
+		urgent := &provider.Request{Plan: w.plan(-time.Minute, 2*time.Hour, inAlpha), Priority: 1, MayOutrank: map[index.ID]bool{named.Entry.ID: true}}
+		refusal := w.refused(http.StatusConflict, a, emergency, "urgent", urgent)
+		require.Len(t, refusal.Obstacles.Conflicts, 1)
+		require.Equal(t, other.Entry.ID, refusal.Obstacles.Conflicts[0].ID)
+		require.Empty(t, w.read(rival, "named").Flags)
+		require.Empty(t, w.read(rival, "other").Flags)
+
+		urgent.MayOutrank[other.Entry.ID] = true
+		w.file(a, emergency, "urgent", urgent)
+		require.Len(t, w.read(rival, "other").Flags, 1)
+	})
+}
