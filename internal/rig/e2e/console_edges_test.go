@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +13,7 @@ import (
 
 func TestConsoleHoldsAtItsEdges(t *testing.T) {
 	atDesks(t, anEarlyDroneIsUnderWay, aFilesOwnHeightsAreAboveTheGround, aDelayedShortRouteStaysAloft, aSmallPhoneTakesTheFirstTap,
-		aShortRouteIsDelayedInAnotherTab, aHalfTypedGroundAsksForTheTakeOff)
+		aShortRouteIsDelayedInAnotherTab, aHalfTypedGroundAsksForTheTakeOff, aPostponedFlightIsActivatedAgain)
 }
 
 func anEarlyDroneIsUnderWay(d *desk) {
@@ -38,11 +39,11 @@ func aFilesOwnHeightsAreAboveTheGround(d *desk) {
 }
 
 // fileShortRoute files a line that stays in the air, and is flown so soon that its plan is one volume, as an area's is.
-func (d *desk) fileShortRoute(id string) {
+func (d *desk) fileShortRoute(id, latitude string) {
 	d.click("#tab-plan")
 	for _, longitude := range []string{"-97.2", "-97.198"} {
 		d.run(`$("#plan-lat").focus()`)
-		d.keys("38.80\t" + longitude + "\r")
+		d.keys(latitude + "\t" + longitude + "\r")
 	}
 	d.fill(map[string]string{"flight": id, "depart": departure.Format(inputLayout), "speed_m_s": "20", "altitude_m": "900", "above": "sea_level", "ends": "neither"})
 	d.sees("#verdict", "Clear aloft only")
@@ -58,12 +59,12 @@ func (d *desk) verdictOnDelay(id string) any {
 }
 
 func aDelayedShortRouteStaysAloft(d *desk) {
-	d.fileShortRoute("short")
+	d.fileShortRoute("short", "38.80")
 	require.Equal(d.t, "Clear aloft only", d.verdictOnDelay("short"))
 }
 
 func aShortRouteIsDelayedInAnotherTab(d *desk) {
-	d.fileShortRoute("short")
+	d.fileShortRoute("short", "38.82")
 	d.run("sessionStorage.clear()")
 	d.visit("about:blank")
 	d.open(d.home.URL, d.credential.Token)
@@ -93,4 +94,25 @@ func aHalfTypedGroundAsksForTheTakeOff(d *desk) {
 	require.Equal(d.t, before, d.run(place))
 	d.run(`$("#plan-more").open = false`)
 	d.until(`$("#plan-asked [name=takeoff_elevation_m]") && $("#plan-asked [name=ground_elevation_m]")`)
+}
+
+func aPostponedFlightIsActivatedAgain(d *desk) {
+	d.file(d.own, "postponed", over(38.66, departure))
+	require.NoError(d.t, errOf(d.own.Activate(patient(d.t), "postponed")))
+	later := over(38.66, departure.Add(10*time.Minute))
+	d.replace("postponed", later.Volumes)
+	later.Priority = 1
+	d.file(d.own, "urgent", later)
+	d.pick("postponed")
+	d.sees("#selected", "activate it again before take-off")
+	d.answer(true)
+	d.pressIn("#selected", "Activate again")
+	d.until(`asked.some((text) => text.startsWith("postponed: "))`) // It is refused while it is outranked.
+	require.NotContains(d.t, d.sees("#selected", "postponed"), "Activated again")
+
+	require.NoError(d.t, errOf(d.own.Cancel(patient(d.t), "urgent")))
+	d.until(`!$("#selected .actions :disabled")`)
+	d.pressIn("#selected", "Activate again")
+	d.sees("#selected", "Activated again at")
+	d.until(`!$("#selected .actions :disabled")`)
 }

@@ -116,12 +116,12 @@ func aDelayAddsNoClimbToARaisedArea(d *desk) {
 }
 
 func aRivalFilesAfterTheLastCheck(d *desk) {
-	d.plan("urgent", "38.74", 900)
+	d.plan("urgent", "38.68", 900)
 	d.set("priority", "1")
 	d.hold(`method === "PUT"`)
 	d.press("File this flight")
 	d.until("held.length > 0")
-	d.file(d.rival, "meanwhile", over(38.74, departure))
+	d.file(d.rival, "meanwhile", over(38.68, departure))
 	d.release()
 	d.until(`!document.body.classList.contains("filing")`)
 	require.Empty(d.t, mustRead(d.t, d.rival, "meanwhile").Flags)

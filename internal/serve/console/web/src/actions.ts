@@ -16,6 +16,8 @@ const activate: Action = {
   label: "Activate", method: "POST", suffix: "/activate", doing: "Activating", done: "activated",
   question: ({ id, volumes }) => startOf(volumes) - now() > earlyMs && `${id} does not start until ${clock(startOf(volumes))} UTC. Activate it now?`,
 };
+/** This keeps the flight's token and state, so only its answer shows that it has taken effect. */
+const activateAgain: Action = { ...activate, label: "Activate again", done: "activated again" };
 const cancel: Action = {
   label: "Cancel flight", method: "DELETE", suffix: "", doing: "Cancelling", done: "cancelled",
   question: ({ id }) => `Cancel ${id}, and give up its airspace?`,
@@ -25,8 +27,10 @@ const end: Action = {
   question: ({ id }) => `End ${id}? Others may then be cleared into its airspace, so it must be on the ground.`,
 };
 
+const actionsByState: Record<string, Action[]> = { accepted: [activate, cancel], activated: [end, activateAgain] };
+
 /** A press is kept until it is refused, or its flight is seen to have moved on from the token and state that it had. */
-interface Press { action: Action; token: string; state: string; lost?: string }
+interface Press { action: Action; token: string; state: string; lost?: string; grantedMs?: number }
 
 const presses = new Map<string, Press>();
 
@@ -40,6 +44,7 @@ async function press(flight: Flight, action: Action, onChange: () => void): Prom
   try {
     // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
     await callForText(action.method, flightPath(id) + action.suffix, undefined, token);
+    if (action === activateAgain) pressed.grantedMs = now();
   } catch (error) {
     pressed.lost = messageOf(error);
     if (isRefused(error)) {
@@ -54,9 +59,11 @@ async function press(flight: Flight, action: Action, onChange: () => void): Prom
 export function unsettled(id: string): Child {
   const pressed = presses.get(id);
   if (!pressed) return false;
-  const { action, lost } = pressed;
-  const doubt = `No verdict yet: ${id} may or may not be ${action.done}. This card will show it if it is, and pressing again is safe. ${lost}`;
-  const note = lost === undefined ? make("p", "quiet", `${action.doing}…`) : make("p", "warn", doubt);
+  const { action, lost, grantedMs } = pressed;
+  const advice = action === activateAgain ? "Press again before take-off." : "This card will show it if it is, and pressing again is safe.";
+  const doubt = `No verdict yet: ${id} may or may not be ${action.done}. ${advice} ${lost}`;
+  const progress = grantedMs === undefined ? `${action.doing}…` : `Activated again at ${clock(grantedMs)} UTC.`;
+  const note = lost === undefined ? make("p", "quiet", progress) : make("p", "warn", doubt);
   note.setAttribute("role", "status");
   return note;
 }
@@ -71,10 +78,10 @@ export function settle({ id, token, state }: Flight): void {
 export function actionsOf(flight: Flight, onChange: () => void): HTMLElement {
   const buttons = [
     button("change", () => changeFlight(flight.id).catch((error) => alert(messageOf(error))), "Change"),
-    ...(flight.state === "accepted" ? [activate, cancel] : [end]).map((action) => button("", () => press(flight, action, onChange), action.label)),
+    ...(actionsByState[flight.state] ?? [end]).map((action) => button("", () => press(flight, action, onChange), action.label)),
   ];
   const pressed = presses.get(flight.id);
-  for (const control of buttons) control.disabled = pressed !== undefined && pressed.lost === undefined;
+  for (const control of buttons) control.disabled = pressed !== undefined && pressed.lost === undefined && pressed.grantedMs === undefined;
   const row = make("div", "row actions", ...buttons);
   row.dataset.token = flight.token; // so that update replaces it when only the token has changed
   return row;

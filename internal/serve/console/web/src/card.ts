@@ -89,6 +89,7 @@ function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, h
     causeList,
     !isClosed(flight) && !pool.session?.read_only && actionsOf(flight, afterAction),
     unsettled(flight.id),
+    flight.state === "activated" && !pool.session?.read_only && make("p", "quiet", "If this flight has been postponed, activate it again before take-off, which checks its new plan."),
     facts(
       ...whereAndWhen(flight.volumes, here),
       lastReport(position),
