@@ -6,10 +6,10 @@
 
 **Cause.** A node looked for flags in the ordered step only if the change was over 2 s old. But any lag that is longer than the flag hides it from the tracker.
 
-**Fix.** A node looks however prompt it is, for the first 16 changes a second to restrictions, and as many to flights. Hazards were tried too, but the look and the tracker then chose different ones of a swarm, and a timeline showed 11 where it promises eight.
+**First fix.** A node looked however prompt it was, for 16 changes a second of each kind. With no bound, an import of 10,000 zones could have held up the log for 20 s. That left out a flag in a burst. It left out hazards too: the look and the tracker chose different ones of a swarm, and a timeline showed 11 where it promises eight.
 
-**What remains.** A brief flag beyond those 16, or of a hazard, can still be missed. With no bound, an import of 10,000 zones could hold up the log for 20 s at every node. Looking outside the ordered step needs the sky as it was, which the index does not keep.
+**Fix.** Looking outside the ordered step was thought to need the sky as it had been. It needs only the provider's own flights as they were, and the held steps have those. So a node that keeps up queues every such change, and looks within a quarter of a second, and before it reads a timeline. It notes a hazard only for a flight that has eight at most, so there is no choice to differ on.
 
-**Cost.** A restriction, or a priority or shared flight costs each node a search in the ordered step. By their limits, those come to at most 64 ms a second. An ordinary flight or a report costs nothing more.
+**Cost.** Each change of a restriction, hazard, or priority or shared flight costs each node up to two searches, on one goroutine. The ordered step of a node that keeps up now makes none.
 
-**Test.** `TestAFlagThatCameAndWentDuringABriefLagIsShown`, and `TestKnownIssueABriefFlagInABurstLeavesNoStep` for the rest.
+**Test.** `TestAFlagThatCameAndWentDuringABriefLagIsShown`, `TestABriefFlagInABurstIsShown`, `TestABriefHazardIsShown` and `TestABriefFlagOfAFlightThatHasMovedSinceIsShown`.

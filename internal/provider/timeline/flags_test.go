@@ -10,6 +10,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/timeline"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func (w world) outranking(from time.Duration, lng float64) *provider.Request {
@@ -117,10 +118,54 @@ func TestAFlagThatCameAndWentDuringABriefLagIsShown(t *testing.T) {
 	})
 }
 
-func TestKnownIssueABriefFlagInABurstLeavesNoStep(t *testing.T) {
-	var events []string
-	inPool(t, options{}, func(w world) { events = w.eventsAfterABriefLag(25) })
-	known.Issue(t, len(events) > 2, "the timeline has only %v, and no sign of the flag", events)
+func TestABriefFlagInABurstIsShown(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		require.Equal(w, []string{"filed", "activated", "flagged"}, w.eventsAfterABriefLag(25))
+	})
+}
+
+// briefly returns the events of a flight whose provider's only node applies some changes at once.
+func (w world) briefly(changes func(rival *node)) []string {
+	a := w.Node("alpha-1")
+	a.Kill()
+	changes(w.Node("charlie-1"))
+	a.Restart(w.T)
+	w.wait(5 * time.Second)
+	_, events := w.timeline(a)
+	return events
+}
+
+func TestABriefHazardIsShown(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inAlpha))
+		w.launch(w.Node("charlie-1"), w.plan(0, time.Hour, inAlpha+0.005))
+		w.wait(10 * time.Second)
+		require.Equal(w, []string{"filed", "activated", "flagged"}, w.briefly(func(rival *node) {
+			require.NoError(w, errorOf(rival.Declare(w.ctx(), operator, "f", index.Contingent, w.plan(0, 5*time.Minute, inAlpha))))
+			w.wait(300 * time.Millisecond)
+			require.NoError(w, errorOf(rival.End(w.ctx(), operator, "f", "")))
+		}))
+	})
+}
+
+func TestABriefFlagOfAFlightThatHasMovedSinceIsShown(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, sibling, rival := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("charlie-1")
+		idle := w.Node("bravo-2")
+		idle.Kill()
+		sibling.Reconfigure(t, func(c *provider.Config) { c.Steps = timeline.NoteSteps(idle.Index, "nobody") })
+		f := w.file(a, operator, "f", w.request(inAlpha))
+		w.wait(10 * time.Second)
+		a.IndexLog.Lag(true)
+		w.file(rival, emergency, "e", w.outranking(0, inAlpha))
+		w.file(sibling, operator, "f", replacing(f, w.request(inBravo)))
+		sibling.Kill() // It has had no time to save the flag.
+		a.IndexLog.Lag(false)
+		sibling.Restart(t)
+		w.wait(10 * time.Second)
+		_, events := w.timeline(a)
+		require.Equal(w, []string{"filed", "flagged", "changed"}, events)
+	})
 }
 
 func TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown(t *testing.T) {

@@ -1,138 +1,179 @@
 package timeline
 
-// This file notes the flags that a node passes as it catches up.
+// This file notes the flags that the tracker may not see.
 //
-// The tracker looks only at the sky as it now is. A restriction that came and went while all the provider's nodes
-// were away would so be in no timeline. A node that applies a new or moved entry late therefore looks for the flights under
-// it at once, in the ordered step. That look is brief. A node that seems to keep up may yet lag by more than a flag
-// lasts, so it looks too. But it takes only so many looks a second, or an import or a swarm would hold up the log.
+// The tracker looks only at the sky as it now is, so any lag that is longer than a flag hides that flag. A node
+// therefore looks for its flights under each version of each entry that can flag one. While it catches up it looks
+// at once, in the ordered step. Otherwise the Keeper looks a moment later, so that no import or swarm holds up
+// the log. The Keeper finds a flight that has changed in that moment among the held steps.
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// A look may cost pastLook, or pastHazardLook for a hazard, since a swarm has thousands.
+// A search may cost pastLook, or pastHazardLook for a hazard, since a swarm has thousands.
 const pastLook, pastHazardLook = 2 * time.Millisecond, 200 * time.Microsecond
 
-// promptLooks is how many looks a node that keeps up takes in a second, for each kind of cause.
-const promptLooks = 16
+// maxWaitingLooks is how many changes wait for the Keeper. Past it, the ordered step looks itself.
+const maxWaitingLooks = 1 << 15
 
-// pastFlags holds the flags that were noted so, while their causes stand. Only the ordered step uses it.
-type pastFlags struct {
-	// byCause has their flights.
-	byCause map[index.ID][]index.ID
-	// hazards counts those of them that are hazards, by flight.
-	hazards map[index.ID]int
-	// looks counts the prompt looks at changes that are dated in the second lookedIn.
-	looks    map[index.Kind]int
-	lookedIn int64
+// causeChange brings, moves or removes an entry that can flag a flight.
+type causeChange struct {
+	index.Change
+	// now is the pool time at which it was made, and present is its date.
+	now, present int64
 }
 
-func newPastFlags() pastFlags {
-	return pastFlags{byCause: map[index.ID][]index.ID{}, hazards: map[index.ID]int{}, looks: map[index.Kind]int{}}
-}
-
-// takePromptLook reports whether a look is left for a change of some date. Hazards are left to the
-// tracker: it may choose other maxHazardSteps of a swarm, and a timeline would show both choices.
-func (p *pastFlags) takePromptLook(kind index.Kind, at int64) bool {
-	if kind == index.Hazard {
-		return false
-	}
-	if at/second != p.lookedIn {
-		p.lookedIn = at / second
-		clear(p.looks)
-	}
-	p.looks[kind]++
-	return p.looks[kind] <= promptLooks
-}
-
-// mayChangeFlags reports whether a change brings or moves an entry that can flag a flight.
 func mayChangeFlags(c index.Change) bool {
-	if c.Old != nil && c.Old.Plan == c.New.Plan && c.Old.Priority == c.New.Priority {
-		return false
+	if c.Old != nil && c.New != nil {
+		if c.Old.Plan == c.New.Plan && c.Old.Priority == c.New.Priority {
+			return false
+		}
 	}
 	return news.MayFlag(c.Old) || news.MayFlag(c.New)
 }
 
-// notePastFlags notes the flags that the provider's flights gain and lose as cause replaces old, which may be nil.
-func (s *Steps) notePastFlags(old, cause *index.Entry) {
-	r := s.index.Glance(pastLook)
-	if cause.Kind == index.Hazard {
-		r = s.index.Glance(pastHazardLook)
+// lookLater reports whether the Keeper has room for a change.
+func (s *Steps) lookLater(c causeChange) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.unlooked) == maxWaitingLooks {
+		return false
 	}
-	before := s.flightsUnder(r, old)
-	for _, flight := range s.flightsUnder(r, cause) {
-		standing, _ := r.Standing(flight)
-		if !slices.ContainsFunc(standing.Flags, func(flag *index.Entry) bool { return flag.ID == cause.ID }) {
+	s.unlooked = append(s.unlooked, c)
+	return true
+}
+
+// lookNow is for the ordered step.
+func (s *Steps) lookNow(c causeChange) {
+	for _, h := range s.flagSteps(c, s.flightsNear(c), map[index.ID]map[index.ID]bool{}) {
+		s.add(h)
+	}
+}
+
+// look notes the flags of the changes that wait. The steps that were taken since those changes must still be held.
+func (k *Keeper) look(ctx context.Context) {
+	select {
+	case k.looking <- struct{}{}:
+		defer func() { <-k.looking }()
+	case <-ctx.Done():
+		return
+	}
+	s, resets := k.steps, k.steps.resets.Load()
+	s.mu.Lock()
+	changes := s.unlooked
+	s.unlooked = nil
+	s.mu.Unlock()
+	if len(changes) == 0 {
+		return
+	}
+	near := make([][]*index.Entry, len(changes))
+	for i, c := range changes {
+		near[i] = s.flightsNear(c)
+	}
+	// The index shows a change a moment before it tells its observers.
+	for searched := k.index.Cursor(); s.noted.Load() < min(searched, k.index.Cursor()) && ctx.Err() == nil; {
+		attempts.Pause(ctx, time.Millisecond)
+	}
+	since := s.matching(func(h *heldStep) bool { return h.flag == nil && h.old != nil && h.cursor() > changes[0].Cursor })
+	hazards := map[index.ID]map[index.ID]bool{}
+	for i, c := range changes {
+		for _, h := range s.flagSteps(c, asAt(c.Cursor, near[i], since), hazards) {
+			if h.at = c.present; s.resets.Load() == resets {
+				s.add(h)
+			}
+		}
+	}
+}
+
+// asAt returns the flights that have not changed since a cursor, and the versions at that cursor of all that have.
+func asAt(cursor uint64, flights []*index.Entry, since []*heldStep) []*index.Entry {
+	then := slices.DeleteFunc(slices.Clone(flights), func(e *index.Entry) bool { return e.Cursor > cursor })
+	for _, h := range since {
+		if h.old.Cursor > cursor || h.entry.Cursor <= cursor {
 			continue
 		}
-		if i := slices.Index(before, flight); i >= 0 { // Its flag stands.
-			before = slices.Delete(before, i, i+1)
-		} else {
-			s.raisePastFlag(flight, cause)
+		if h.old.Plan != nil {
+			then = append(then, h.old)
+		} else if i := slices.IndexFunc(flights, func(e *index.Entry) bool { return e.ID == h.old.ID }); i >= 0 {
+			old := *h.old // It has only given back since, and that step keeps no plan.
+			old.Plan = flights[i].Plan
+			then = append(then, &old)
 		}
 	}
-	for _, flight := range before {
-		if _, err := r.Standing(flight); err != nil { // The look has run out, so the flag may stand.
-			return
-		}
-		s.past.forget(cause, flight.ID)
-		s.add(&heldStep{entry: flight, flag: cause, lifted: cause.Cursor})
-	}
+	return then
 }
 
-// flightsUnder returns the provider's flights that a version of an entry may flag. A look that runs out finds none.
-func (s *Steps) flightsUnder(r *index.Reader, cause *index.Entry) []*index.Entry {
-	if !news.MayFlag(cause) {
-		return nil
-	}
-	under, _ := r.Overlapping(cause)
-	return slices.DeleteFunc(under, func(e *index.Entry) bool {
-		return !records.IsFlightOf(s.provider, e) || cause.Kind == index.Reservation && e.Priority > cause.Priority
-	})
-}
-
-func (s *Steps) raisePastFlag(flight, cause *index.Entry) {
-	s.past.forget(cause, flight.ID) // The tracker may have seen it lifted.
+func (s *Steps) glanceAt(cause *index.Entry) *index.Reader {
 	if cause.Kind == index.Hazard {
-		if s.past.hazards[flight.ID] == maxHazardSteps {
-			return
-		}
-		s.past.hazards[flight.ID]++
+		return s.index.Glance(pastHazardLook)
 	}
-	s.past.byCause[cause.ID] = append(s.past.byCause[cause.ID], flight.ID)
-	s.add(&heldStep{entry: flight, flag: cause})
+	return s.index.Glance(pastLook)
 }
 
-// liftPastFlags notes that a cause has left the sky at a cursor, so that a timeline shows its return.
-func (s *Steps) liftPastFlags(cause *index.Entry, cursor uint64) {
-	for _, id := range slices.Clone(s.past.byCause[cause.ID]) {
-		s.past.forget(cause, id)
-		if flight := s.index.Get(id); flight != nil && !flight.State.Closed() {
-			s.add(&heldStep{entry: flight, flag: cause, lifted: cursor})
+// flightsNear returns the provider's flights that either version of a cause overlaps. A search that runs out finds none.
+func (s *Steps) flightsNear(c causeChange) (flights []*index.Entry) {
+	for _, cause := range []*index.Entry{c.Old, c.New} {
+		if news.MayFlag(cause) {
+			under, _ := s.glanceAt(cause).Overlapping(cause)
+			flights = append(flights, slices.DeleteFunc(under, func(e *index.Entry) bool {
+				return !records.IsFlightOf(s.provider, e) || slices.Contains(flights, e)
+			})...)
 		}
 	}
+	return flights
 }
 
-// forget drops a flight's flag, if it is held.
-func (p *pastFlags) forget(cause *index.Entry, flight index.ID) {
-	flights := p.byCause[cause.ID]
-	i := slices.Index(flights, flight)
-	if i < 0 {
-		return
+// flagSteps returns the flags that a change gives to some flights, and takes from them. hazards has those of each flight in this look.
+func (s *Steps) flagSteps(c causeChange, flights []*index.Entry, hazards map[index.ID]map[index.ID]bool) (steps []*heldStep) {
+	for _, flight := range flights {
+		was, wasErr := s.flags(c.Old, flight, c.now)
+		is, isErr := s.flags(c.New, flight, c.now)
+		if was == is || wasErr != nil || isErr != nil {
+			continue
+		}
+		h := &heldStep{entry: flight, flag: c.New}
+		if was {
+			h.flag, h.lifted = c.Old, c.Cursor
+		}
+		if h.flag.Kind != index.Hazard || s.hasFewHazards(h, hazards) {
+			steps = append(steps, h)
+		}
 	}
-	if p.byCause[cause.ID] = slices.Delete(flights, i, i+1); len(flights) == 1 {
-		delete(p.byCause, cause.ID)
+	return steps
+}
+
+func (s *Steps) flags(cause, flight *index.Entry, now int64) (bool, error) {
+	if !news.MayFlag(cause) || !index.MayMeet(cause, flight) {
+		return false, nil
 	}
-	if cause.Kind != index.Hazard {
-		return
+	return s.glanceAt(cause).Flags(cause, flight, now)
+}
+
+// hasFewHazards reports whether a flight has room for a step's hazard. A swarm is left to the
+// tracker, which may choose other maxHazardSteps of it, and a timeline would show both choices.
+func (s *Steps) hasFewHazards(h *heldStep, hazards map[index.ID]map[index.ID]bool) bool {
+	own := hazards[h.entry.ID]
+	if own == nil {
+		own = map[index.ID]bool{}
+		hazards[h.entry.ID] = own
+		standing, err := s.index.Glance(pastLook).Standing(h.entry)
+		if err != nil {
+			own[index.ID{}] = true // This stands for too many to count.
+		}
+		for _, flag := range standing.Flags {
+			if flag.Kind == index.Hazard {
+				own[flag.ID] = true
+			}
+		}
 	}
-	if p.hazards[flight]--; p.hazards[flight] == 0 {
-		delete(p.hazards, flight)
-	}
+	own[h.flag.ID] = true
+	return len(own) <= maxHazardSteps && !own[index.ID{}]
 }

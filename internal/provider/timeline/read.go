@@ -114,6 +114,7 @@ func (k *Keeper) awaitSteps(ctx context.Context, e *index.Entry) error {
 			return fail.Explain(attempts.ErrTooLate)
 		}
 	}
+	k.look(ctx)
 	return k.flights.NoteFlags(ctx, e.ID)
 }
 

@@ -128,13 +128,16 @@ type Steps struct {
 	noted atomic.Uint64
 	// full gets a value when more than heldStepBytes are held.
 	full chan struct{}
-	past pastFlags
+	// resets counts the index's.
+	resets atomic.Uint64
 
 	mu    sync.Mutex
 	held  []*heldStep
 	late  []*heldStep // those whose lateness has yet to be narrowed, in order
 	bytes int
 	dates changeDates
+	// unlooked has the changes whose flags the Keeper has yet to look for.
+	unlooked []causeChange
 }
 
 // NoteSteps starts to follow an index, for New.
@@ -160,34 +163,33 @@ func (s *Steps) Changed(c index.Change) {
 		s.keepOnlyCuts(h)
 		s.add(h)
 	}
-	switch {
-	case c.New == nil:
-		s.liftPastFlags(c.Old, c.Cursor)
-	case !mayChangeFlags(c):
-	case s.now() > max(at, atLatest)+foundLate || s.past.takePromptLook(e.Kind, at):
-		s.notePastFlags(c.Old, e)
+	if mayChangeFlags(c) {
+		cause, late := causeChange{c, s.index.Now(), s.index.Present()}, s.now() > max(at, atLatest)+foundLate
+		if late || !s.lookLater(cause) {
+			s.lookNow(cause)
+		}
 	}
 }
 
 // Reset implements index.Observer.
 func (s *Steps) Reset(to index.Position) {
-	s.past = newPastFlags()
+	s.resets.Add(1)
 	s.noted.Store(s.index.Cursor())
 	s.afterCursor.Store(to.Cursor)
 	s.afterSeq.Store(s.index.Seq())
 	s.drop(func(h *heldStep) bool { return !h.sure.Load() })
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dates, s.late = changeDates{}, nil
+	s.dates, s.late, s.unlooked = changeDates{}, nil, nil
 }
 
 func (s *Steps) add(h *heldStep) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h.flag != nil {
-		h.at, h.atLatest = s.dates.ofFlag(h, s.index.Present())
-	} else {
+	if h.flag == nil {
 		s.noteLateness(h)
+	} else if h.at == 0 {
+		h.at, h.atLatest = s.dates.ofFlag(h, s.index.Present())
 	}
 	s.held, s.bytes = append(s.held, h), s.bytes+h.size()
 	s.askForRoom()

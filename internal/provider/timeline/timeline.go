@@ -48,11 +48,13 @@ type Keeper struct {
 	book     *book.Book
 	records  records.Store
 	logs     *logs.Pair
+	// looking has a value while flags are being looked for.
+	looking chan struct{}
 }
 
 // New returns a Keeper, which writes nothing before Start.
 func New(steps *Steps, flights Flights, proposer *attempts.Proposer, b *book.Book, pair *logs.Pair) *Keeper {
-	return &Keeper{steps, flights, proposer, proposer.Index, b, records.Store{Book: b}, pair}
+	return &Keeper{steps, flights, proposer, proposer.Index, b, records.Store{Book: b}, pair, make(chan struct{}, 1)}
 }
 
 // Start writes steps to the book until ctx ends.
@@ -83,6 +85,7 @@ func (k *Keeper) stepSaver(ctx context.Context) func() {
 		k.steps.mayCut.Store(k.book.PoolVersion() >= cutsVersion)
 		now, leads := k.index.Now(), k.book.IsLeader()
 		due := k.dueSteps()
+		k.look(ctx) // It may need those steps, so it comes before any is let go.
 		missed := func(h *heldStep) bool { return h.turns >= leaderTurns }
 		writes := leads || slices.ContainsFunc(due, missed) && k.bookIsFresh(ctx)
 		done, expired := make(map[*heldStep]bool, len(due)), now-k.flights.RetentionUS()

@@ -170,6 +170,22 @@ func standingOf(e *Entry) *survey {
 	return &survey{request: request{purpose: forStanding, self: e.ID, asked: e.Plan, rivalry: rivalry{priority: e.Priority}}}
 }
 
+// MayMeet is a quick test of two entries' times and boxes.
+func MayMeet(a, b *Entry) bool {
+	aStart, aEnd := a.Plan.Span()
+	bStart, bEnd := b.Plan.Span()
+	return aStart < bEnd && bStart < aEnd && a.Plan.BoxAround(0, a.Plan.Len()).Meets(b.Plan.BoxAround(0, b.Plan.Len()))
+}
+
+// Flags reports whether one entry would be among a reservation's flags at a pool time. Neither need be in force.
+func (r *Reader) Flags(cause, e *Entry, now int64) (bool, error) {
+	if !standingOf(e).concerns(cause) || cause.unlisted() || len(r.s.standing(e.Priority, []*Entry{cause}).Flags) == 0 {
+		return false, nil
+	}
+	isOver := func(i, j int) bool { return min(e.Plan.Extent(i).End, cause.Plan.Extent(j).End) <= now }
+	return result(r, !eachOverlap(newShape(e.Plan), cause.Plan, r.meter, isOver))
+}
+
 // StillOverlapping returns those of some entries whose overlap with a plan is not over. If time runs out, it returns them all.
 func (r *Reader) StillOverlapping(p *geo.Plan, overlapped []*Entry) []*Entry {
 	now := r.s.shownNow.Load()
