@@ -76,7 +76,7 @@ func (c *cutter) Carry() (save func()) {
 		c.mu.RLock()
 		for _, d := range list {
 			if d.Name != "" {
-				out.Drafts = append(out.Drafts, draft{Cursor: d.Cursor, Name: d.Name, Sum: d.Sum})
+				out.Drafts = append(out.Drafts, draft{Cursor: d.Cursor, Lineage: d.Lineage, Name: d.Name, Sum: d.Sum})
 			}
 		}
 		c.mu.RUnlock()

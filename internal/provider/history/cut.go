@@ -156,7 +156,8 @@ func (c *cutter) Turned(turn index.Turn) {
 	next.partial = c.skipped != 0 || c.blindUntil > turn.At
 	if !m.partial && m.from < turn.Until {
 		m.until, m.open = turn.Until, before(slices.Clone(c.unsettled), turn)
-		c.drafts.add(&draft{Cursor: turn.Cursor, minute: m})
+		_, here := c.config.Index.Place()
+		c.drafts.add(&draft{Cursor: turn.Cursor, Lineage: here.History, minute: m})
 	}
 	c.askSoon()
 	c.present = next

@@ -4,7 +4,7 @@ package history
 //
 // A bare majority's log can be undone, so a page is signed only once the command that ended it is
 // certified. Until then it is a draft: it is on disk, and answers this node's callers as unproved, but
-// no peer is sent it. A draft's file counts only while the index's present lineage lists it.
+// no rival is sent it. A draft's file counts only while the index's present lineage lists it.
 
 import (
 	"context"
@@ -19,8 +19,8 @@ import (
 
 // draft is a page that waits to be signed.
 type draft struct {
-	// Cursor is the index's at the page's end.
-	Cursor uint64
+	// Cursor is the index's at the page's end, and Lineage its hash of the changes up to there.
+	Cursor, Lineage uint64
 	// Name is its file's, or empty until it is saved, and Sum the hash of its statement. History.mu guards both.
 	Name string
 	Sum  [sha256.Size]byte

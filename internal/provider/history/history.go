@@ -102,6 +102,7 @@ func (h *History) Run(ctx context.Context, isCertified func(cursor uint64) bool)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { h.keepAsking(ctx) })
+	asking.Go(func() { h.keepProved(ctx) })
 	asking.Go(func() {
 		for s := (&sharer{History: h}); ctx.Err() == nil; attempts.Pause(ctx, shareEvery) {
 			s.makeRoom(ctx)
@@ -146,6 +147,11 @@ func (h *History) keepAsking(ctx context.Context) {
 					heard := heard{}
 					for _, p := range peers {
 						h.askPeer(ctx, p, heard, exchange.fillGaps)
+					}
+					for _, p := range peers {
+						if labels, _ := h.list(); len(h.orphans(labels)) > 0 {
+							h.askPeer(ctx, p, nil, exchange.mendChains)
+						}
 					}
 				})
 			}

@@ -3,7 +3,6 @@ package history_test
 // These tests show where history's limits on space, and its proofs, fall short. Each has an entry under "Known issues" in the README.
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/history"
-	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -62,32 +60,6 @@ func TestKnownIssueARivalThatFillsHistoryWithinAnHourPushesOutEveryones(t *testi
 		_, err = w.ask("alpha-1", s.at)
 	})
 	known.Issue(t, err == nil, "one provider's plans of the present hour pushed out a rival's earlier history")
-}
-
-func TestKnownIssueHistoryIsUnprovedOnceItsSignersHaveNewKeys(t *testing.T) {
-	var proved bool
-	inWorld(t, func(w *world) {
-		s := w.withShelfOf(1 << 30)
-		w.keySuffix = " again"
-		for _, name := range names {
-			old, c := w.keeper(name), w.Node(name).Index.Charter()
-			old.stop()
-			_, own := c.Node(name)
-			u := c.ProposeUpdate(own)
-			u.Nodes[0].Key = providertest.Key(name + w.keySuffix).Public().(ed25519.PublicKey)
-			u.Sign(providertest.Key(own.ID))
-			_, err := w.Node(name).Update(attempts.AsDuty(w.Context()), provider.Caller{Provider: true}, u, c.Version)
-			require.NoError(w, err)
-			w.start(name, old.dir)
-		}
-		w.wait(5 * time.Minute)
-		answer, err := w.ask("alpha-1", s.at)
-		require.NoError(w, err)
-		_, err = history.Verify(answer, w.Charter)
-		require.NoError(w, err, "the charter of that time verifies it")
-		proved = answer.Proved
-	})
-	known.Issue(t, proved, "a minute that every provider signed, and still holds, is no longer proved")
 }
 
 func TestKnownIssueABurstOfChangesKeepsABriefFlightOutOfHistory(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 func TestKnownIssueClocksThatAreWrongAlikeMisdateHistory(t *testing.T) {
@@ -74,22 +73,4 @@ func TestKnownIssueAMinuteThatNoNodeSawWholeIsLost(t *testing.T) {
 		_, err = w.ask(names[0], after)
 	})
 	known.Issue(t, err == nil, "history lacks the whole minute, although some node saw each moment of it")
-}
-
-func TestKnownIssueUnsignedPagesGoToNoSibling(t *testing.T) {
-	var err error
-	inWorldWith(t, providertest.Options{Nodes: 2}, func(w *world) {
-		w.Weaken()
-		w.file(8, 0, time.Hour)
-		w.wait(time.Second)
-		s := w.sample()
-		w.wait(70 * time.Second)
-		w.start("alpha-2", w.TempDir())
-		w.wait(2 * time.Minute)
-		_, err = w.ask("alpha-2", s.at)
-		w.Certify()
-		w.wait(2 * time.Minute)
-		w.requireShows("alpha-2", s)
-	})
-	known.Issue(t, err == nil, "a node lacks a minute that its sibling has, until the pool certifies again")
 }

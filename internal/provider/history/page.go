@@ -74,7 +74,7 @@ type page struct {
 	client.HistoryPage
 	body []byte
 	// alone says that those versions follow the body's BodyBytes, as this node lacked an earlier page.
-	// Only siblings are sent them, and the Root vouches for them.
+	// The Root vouches for them.
 	alone bool
 }
 

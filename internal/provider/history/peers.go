@@ -3,9 +3,9 @@ package history
 // This file lets nodes complete their pages from each other. A node asks about every
 // page in the same way, so its questions say nothing of what its callers want to know.
 //
-// A question is a time in 8 bytes, and a byte that is 1 if the body is wanted. The answer
-// is the first page that starts at or after that time, or an empty line. After the body,
-// a sibling is sent the length of what makes the page readable alone, or -1, and then that.
+// A question is a time in 8 bytes, and a byte that says what is wanted. The answer is the
+// first page that starts at or after that time, or an empty line. After the body, a sibling,
+// and any node that wants the page alone, is sent the length of what makes the page readable alone, or -1, and then that.
 
 import (
 	"bufio"
@@ -31,6 +31,8 @@ import (
 const (
 	// maxHeadBytes is more than the head of any page.
 	maxHeadBytes = 256 << 10
+	// maxRestBytes bounds what a peer may send after a body, which no signature does.
+	maxRestBytes = 512 << 20
 	// One exchange lasts exchangeTime at most, and the next goes on where it stopped.
 	dialTime, answerTime, exchangeTime = 2 * time.Second, 5 * time.Second, 20 * time.Second
 	// A dial gets dialRoundTrips of the charter's beside dialTime. TCP and TLS take two.
@@ -44,9 +46,18 @@ const (
 )
 
 type question struct {
-	From     int64
-	WithBody bool
+	From int64
+	Want want
 }
+
+type want uint8
+
+const (
+	wantHead want = iota
+	wantBody
+	wantAlone // see mend.go
+	wantDraft // see lend.go
+)
 
 func (h *History) serve(from string, conn net.Conn) {
 	defer conn.Close()
@@ -66,18 +77,34 @@ func (h *History) serve(from string, conn net.Conn) {
 	defer turn.(*semaphore.Weighted).Release(1)
 	var err error
 	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && share.WaitN(ctx, answerBytes) == nil; {
-		p, l := h.pageFrom(q.From)
-		share.ReserveN(time.Now(), int(min(l.bytes, maxBytes))) // The provider's next question waits until this page is paid for.
-		h.renewSignature(p, l.settled)
-		switch {
-		case p == nil:
-			_, err = conn.Write([]byte{'\n'})
-		case q.WithBody:
-			err = p.write(conn, p.sent(own != nil && asker.ID == own.ID))
-		default:
-			err = p.write(conn, nil)
-		}
+		var read int64
+		read, err = h.answer(ctx, conn, q, own != nil && asker.ID == own.ID)
+		share.ReserveN(time.Now(), int(min(read, maxBytes))) // The provider's next question waits until this page is paid for.
 	}
+}
+
+// answer returns how many bytes of pages it has read.
+func (h *History) answer(ctx context.Context, conn net.Conn, q question, toSibling bool) (read int64, err error) {
+	var p *page
+	var l label
+	if q.Want != wantDraft {
+		p, l = h.pageFrom(q.From)
+		h.renewSignature(p, l.settled)
+	} else if before := (anchor{}); binary.Read(conn, be, &before) == nil && toSibling {
+		p, l = h.draftFrom(q.From, before)
+	}
+	switch {
+	case p == nil:
+		_, err = conn.Write([]byte{'\n'})
+	case q.Want == wantHead:
+		err = p.write(conn, nil)
+	case q.Want == wantAlone:
+		read = h.makeAlone(ctx, p)
+		err = p.write(conn, p.sent(true))
+	default:
+		err = p.write(conn, p.sent(toSibling))
+	}
+	return read + l.bytes, err
 }
 
 // pageFrom returns the first page that a peer may have and that starts at or after a time, or nil.
@@ -96,9 +123,9 @@ func (h *History) pageFrom(from int64) (*page, label) {
 }
 
 // sent returns what follows a head whose body was asked for.
-func (p *page) sent(toSibling bool) []byte {
+func (p *page) sent(withRest bool) []byte {
 	signed, rest := p.body[:p.BodyBytes], p.body[p.BodyBytes:]
-	if !toSibling {
+	if !withRest {
 		return signed
 	}
 	length := int64(-1)
@@ -108,15 +135,18 @@ func (p *page) sent(toSibling bool) []byte {
 	return slices.Concat(signed, be.AppendUint64(nil, uint64(length)), rest)
 }
 
-// readRest reads what only a sibling is sent.
+// readRest reads what makes the page readable alone, if the peer has that.
 func (p *page) readRest(in io.Reader) error {
 	var length int64
 	if err := binary.Read(in, be, &length); err != nil || length < 0 {
 		return err
 	}
-	rest := make([]byte, length)
-	_, err := io.ReadFull(in, rest)
-	p.body, p.alone = append(p.body, rest...), true
+	if length > maxRestBytes {
+		return errDamaged
+	}
+	body := bytes.NewBuffer(p.body)
+	_, err := io.CopyN(body, in, length)
+	p.body, p.alone = body.Bytes(), true
 	return err
 }
 
@@ -211,7 +241,10 @@ func (x exchange) fillGaps(labels []label) (err error) {
 			end = labels[i-1].from
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return x.borrowDrafts()
 }
 
 // fetch takes the peer's first page that starts in a period, and returns where to go on.
@@ -225,30 +258,42 @@ func (x exchange) fetch(from, end int64) (next int64, err error) {
 		time.Sleep(refusedPause)
 		return p.Until.UnixMicro(), nil
 	}
-	again, err := x.ask(question{p.From.UnixMicro(), true})
-	if again == nil || !bytes.Equal(statement(&again.HistoryPage), statement(&p.HistoryPage)) {
-		return end, errors.Join(err, errDamaged)
-	}
-	p.body = make([]byte, p.BodyBytes)
-	if _, err := io.ReadFull(x.in, p.body); err != nil {
+	if err := x.fetchBody(p, wantBody); err != nil {
 		return end, err
-	}
-	if sum := sha256.Sum256(p.body); !bytes.Equal(sum[:], p.BodySum) {
-		return end, errDamaged
-	}
-	if x.origin == fromSibling {
-		if err := p.readRest(x.in); err != nil {
-			return end, err
-		}
 	}
 	err = x.keep(p, x.origin)
 	x.warn(err)
 	return p.Until.UnixMicro(), err
 }
 
+// fetchBody gives a page whose head is believed its body.
+func (x exchange) fetchBody(p *page, wanted want) error {
+	again, err := x.ask(question{p.From.UnixMicro(), wanted})
+	if again == nil || !bytes.Equal(statement(&again.HistoryPage), statement(&p.HistoryPage)) {
+		return errors.Join(err, errDamaged)
+	}
+	if err := x.readBody(p); err != nil || x.origin == fromRival && wanted == wantBody {
+		return err
+	}
+	return p.readRest(x.in)
+}
+
+func (x exchange) readBody(p *page) error {
+	p.body = make([]byte, p.BodyBytes)
+	if _, err := io.ReadFull(x.in, p.body); err != nil {
+		return err
+	}
+	if sum := sha256.Sum256(p.body); !bytes.Equal(sum[:], p.BodySum) {
+		return errDamaged
+	}
+	return nil
+}
+
 // ask returns the head of the answer, or nil if the peer has no such page.
-func (x exchange) ask(q question) (*page, error) {
-	if err := errors.Join(x.conn.SetDeadline(time.Now().Add(answerTime)), binary.Write(x.conn, be, q)); err != nil {
+func (x exchange) ask(q question, before ...anchor) (*page, error) {
+	text, _ := binary.Append(nil, be, q) // Their sizes are fixed.
+	text, _ = binary.Append(text, be, before)
+	if err := errors.Join(x.conn.SetDeadline(time.Now().Add(answerTime)), binary.Write(x.conn, be, text)); err != nil {
 		return nil, err
 	}
 	line, err := x.in.ReadSlice('\n')

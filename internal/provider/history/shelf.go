@@ -4,6 +4,7 @@ package history
 // The list of files is the only catalogue, so nothing is loaded at a start.
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"compress/gzip"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 )
 
@@ -196,6 +198,22 @@ func (s *shelf) read(l label) (*page, error) {
 	}
 	p.alone = l.alone
 	return p, nil
+}
+
+// readHead reads no more of a file than its head.
+func (s *shelf) readHead(l label) (*client.HistoryPage, error) {
+	file, err := os.Open(s.path(l))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	in, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	line, err := bufio.NewReader(in).ReadBytes('\n')
+	head := new(client.HistoryPage)
+	return head, errors.Join(err, json.Unmarshal(line, head))
 }
 
 func unpack(packed []byte) (*page, error) {

@@ -48,6 +48,16 @@ func TestChaosWhileABareMajorityChangesTheCharter(t *testing.T) {
 	require.Positive(t, result.Faults, "%v", result)
 }
 
+func TestChaosOnStandbyMachines(t *testing.T) {
+	effort.NeedsLong(t)
+	result, err := chaos.Run(t.Context(), chaos.Config{
+		Seed: 2, Duration: 30 * time.Second, Faults: []string{"standby"}, Scenario: "peak", Scale: 0.002, Binary: binary(t), Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	require.True(t, result.OK(), "%v", result)
+	require.Positive(t, result.Faults, "%v", result)
+}
+
 // TestChaosScripts runs each scripted fault alone, with a seed on which v0.3.0 breaks a promise.
 func TestChaosScripts(t *testing.T) {
 	effort.NeedsLong(t)

@@ -121,10 +121,10 @@ func aRivalFilesAfterTheLastCheck(d *desk) {
 	d.hold(`method === "PUT"`)
 	d.press("File this flight")
 	d.until("held.length > 0")
-	d.file(d.rival, "meanwhile", over(38.68, departure))
+	d.file(d.rival, "latecomer", over(38.68, departure))
 	d.release()
 	d.until(`!document.body.classList.contains("filing")`)
-	require.Empty(d.t, mustRead(d.t, d.rival, "meanwhile").Flags)
+	require.Empty(d.t, mustRead(d.t, d.rival, "latecomer").Flags)
 	require.Contains(d.t, d.sees("#verdict", "Displaces 1 flight"), "Not filed")
 }
 

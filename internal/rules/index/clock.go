@@ -73,7 +73,7 @@ type watch struct {
 	borneOut bool
 	// syncedAt is the run time of its last reading that was Synced. It is zero if there is none within daemonPatience.
 	syncedAt int64
-	// turnedIn is the last minute in which its return ended a period of history: see noteReturn.
+	// turnedIn is the last minute whose turn of history it has used by returning: see noteReturn.
 	turnedIn int64
 	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
 	jumped bool

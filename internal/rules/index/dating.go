@@ -16,6 +16,7 @@ const (
 	// maxSetBacks is far more than any pool's life has.
 	maxSetBacks = 1 << 16
 	turnEvery   = 60 * second
+	savedTurns  = 16
 	// LongestGap is how long a change may go unheard, before history says that it does not know its date.
 	// That is a stall of 2 s, and the 250 ms between readings on each side of it.
 	LongestGap = 2*second + second/2
@@ -176,12 +177,12 @@ func (s *state) date(party string, was *clock) {
 
 // noteReturn asks for a turn soon after a provider's readings have broken off. Its node may have caught up from a
 // snapshot, and can then cut no page until the next turn. If the others did the same in that minute, nobody could.
-// A provider gets one such turn in a minute, since each costs every node a page.
+// Each such turn costs every node a page. So a provider earns one a minute, and can save up savedTurns.
 func (s *state) noteReturn(party string) {
 	d, w, minute := &s.clock.dating, &s.accounts[party].watch, s.present()/turnEvery
 	isNewPool := s.runTime() < longestStep+second
 	if w.brokeAt == s.seq && w.turnedIn != minute && !isNewPool {
-		w.turnedIn, d.turnAt = minute, s.present()+second
+		w.turnedIn, d.turnAt = min(max(w.turnedIn, minute-savedTurns)+1, minute), s.present()+second
 	}
 }
 

@@ -1,0 +1,40 @@
+package history_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func TestHistoryIsProvedAgainOnceItsSignersHaveNewKeys(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.withShelfOf(1 << 30)
+		w.keySuffix = " again"
+		for _, name := range names {
+			old, c := w.keeper(name), w.Node(name).Index.Charter()
+			old.stop()
+			_, own := c.Node(name)
+			u := c.ProposeUpdate(own)
+			u.Nodes[0].Key = providertest.Key(name + w.keySuffix).Public().(ed25519.PublicKey)
+			u.Sign(providertest.Key(own.ID))
+			_, err := w.Node(name).Update(attempts.AsDuty(w.Context()), provider.Caller{Provider: true}, u, c.Version)
+			require.NoError(w, err)
+			w.start(name, old.dir)
+		}
+		w.wait(5 * time.Minute)
+		answer, err := w.ask("alpha-1", s.at)
+		require.NoError(w, err)
+		_, err = history.Verify(answer, w.Charter)
+		require.NoError(w, err, "the charter of that time verifies it")
+		require.True(w, answer.Proved)
+		_, err = history.Verify(answer, w.Node("alpha-1").Index.Charter())
+		require.NoError(w, err)
+	})
+}
