@@ -10,8 +10,8 @@
 
 Two turns were too few, since one short hop gives two, and that failed a test on real processes. Heartbeats by turns were not taken as evidence alone, since a link that repeats old frames gives them too. Nor does the bridge pick the likelier twin: the first second can already have made the spare the one that it follows.
 
-**Cost.** A step of an autopilot's clock is followed 3 s later. For a second or two after it is first heard, a near spare can still be reported as the drone, in the air.
+**Cost.** A step of an autopilot's clock is followed 3 s later. So is a hovering drone's fix that shifts by over 2 m.
 
-**Still open.** The spare was reported at first in 27 of the 132 cases below. Doubting every move that follows a disarmed heartbeat within 2 s of an armed one left none, but failed 17 of the 100 seeds of the bad link, so it was not kept. Such a position is now doubted only if it stands still where the drone's speed could not have taken it (`TestASparesFirstPositionsAreNotReportedIfTheDroneCouldNotBeThere`), which holds reports back for 2 s at most. That leaves 14 cases, all with the spare within 10 m of the pad. `TestKnownIssueANearSparePassesForTheDroneAtFirst` shows the bug.
+**The first seconds.** The spare was reported at first in 27 of the 132 cases below. Doubting every move that follows a disarmed heartbeat within 2 s of an armed one left none, but failed 17 of the 100 seeds of the bad link, so it was not kept. Doubting only a position that stands still after such a heartbeat, with 10 m and 10 m/s of slack, left 14 cases. The rule now needs no heartbeat: in flight, a position that stands still over 2 m beyond where the drone's speed could have taken it is doubted, until nothing else has come for 3 s. That leaves none of the 216 cases of `TestANearSpareNeverPassesForTheDroneInTheAir`.
 
 **Test.** `TestAParkedSpareNeitherHidesNorLandsTheDrone` crosses four distances, eleven boot times and three moments of switching on. See also `TestReportsResumeOnceATwinIsSwitchedOff`.

@@ -8,7 +8,7 @@
 
 **Fix.** A leap shows a second drone only if positions have also leapt back.
 
-**Cost.** A fix that leaps over 200 m and back, just as its drone is armed, still looks like two drones.
+**Cost.** A fix that leaps over 200 m and back, just as its drone is armed, [still looked like two drones](bug-glitch-on-the-pad-declares-a-parked-drone.md).
 
 A [clock that jitters](bug-unsteady-clock-passes-for-twins.md) passed for two drones as well.
 

@@ -6,12 +6,10 @@
 
 **Cause.** Two boot times that came by turns were taken for two autopilots, whether it was the date or the time since boot that differed.
 
-**Fix.** They show twins only if the frames' numbers have also gone backwards in between, which two series always do. And the boot times must be further apart than this clock is known to jitter. Jitter is learned from a date that moves while the time since boot keeps pace with arrival.
+**Fix.** They show twins only if [two voices](bug-glitch-on-the-pad-declares-a-parked-drone.md) are heard. And the boot times must be further apart than this clock is known to jitter. Jitter is learned from a date that moves while the time since boot keeps pace with arrival.
 
-**Tried.** Allowing every clock 1 s of jitter had a spare's place reported as the drone's in 22 of 132 cases, up from 14. The numbers alone kept that at 14, but on a link that reorders they failed 33 of 36 lone drones.
+**Tried.** Allowing every clock 1 s of jitter had a spare's place reported as the drone's in 22 of 132 cases, up from 14. Asking only that frames' numbers go backwards kept that at 14, but on a link that reorders they failed 33 of 36 lone drones.
 
 **Cost.** Behind a router that numbers frames afresh, twins show only by their places and heartbeats.
 
-**Still open.** A frame that is delayed by a second, and dated a second late, has the stamps and the number of a spare that booted a second later. So a link that reorders can still confuse an unsteady drone with two: `TestKnownIssueAnUnsteadyClockOnALinkThatReordersPassesForTwo`.
-
-**Test.** `TestOneDroneWithAnUnsteadyClockIsNoPairOfTwins`.
+**Test.** `TestOneDroneWithAnUnsteadyClockIsNoPairOfTwins` and `TestAnUnsteadyClockOnALinkThatReordersIsNoPairOfTwins`.

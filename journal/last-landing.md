@@ -11,7 +11,11 @@
 | Follow the autopilot's mission | Not built. A reload may be two missions in one flight, and a drone flown by hand has none |
 | The operator counts the landings | Chosen, as `--landings`. A landing that is missed keeps the flight open |
 
-A count is used up too soon by a landing that nobody planned. So the volumes keep a veto: they can show that a landing is not the last, but never that it is. A count is also void once the plan changes. One case is left: after an uncounted landing, a stop at the last pad within the last volume's time is taken for the end.
+A count is used up too soon by a landing that nobody planned. So the volumes keep a veto: they can show that a landing is not the last, but never that it is. A count is also void once the plan changes. A landing that the plan rules out is not counted: one outside its outlines, and a hop on the pad (`TestALandingThatThePlanRulesOutIsNotCounted`). So a flight whose drone skips a stop for such a landing stays open.
+
+Ruling out a landing over 10 m beneath the plan's floor was built too. It failed `TestARouteIsEndedAtItsLastStop`: a stop that is filed as a hover has no volume at the ground, so a landing there looks like one beneath the corridor, and its flight was never ended.
+
+What is left has no fix. Take one plan and `--landings 2`. One drone flies two trips from its pad, and is done. Another forgets its parcel, flies the first trip twice, and has the second still to fly. The command gets the same plan, count and frames from both, and has been told to end the first. `TestKnownIssueAnUnplannedLandingEndsAFlightAtAStop` flies the same two trips as the case "home to reload" of `TestOnlyTheLastLandingEndsTheFlight`, which requires the end.
 
 ## Telling two drones apart
 
@@ -21,4 +25,4 @@ A count is used up too soon by a landing that nobody planned. So the volumes kee
 | MAVLink's signatures | They keep strangers out, but a fleet's spare has the fleet's key |
 | Boot time and place | Chosen. A reboot cannot be before the drone was last heard, and a drone cannot leap |
 
-Boot times within 6 s count as one, since PX4 steps its clock by 5 s. Drones that were switched on together are told apart by the leap, which needs both to be heard at once and over 200 m apart. A second drone that boots after the first was lost in the air, and then flies, is taken for the first with a new battery. Nothing in the telemetry that is read tells those two apart.
+Boot times within 6 s count as one, since PX4 steps its clock by 5 s. Drones that were switched on together are told apart by the leap, which needs both to be heard at once and over 200 m apart. An autopilot that boots after the drone was lost in the air is [believed only where that was lost](bug-spare-that-boots-is-taken-for-a-lost-drone.md).

@@ -59,7 +59,7 @@ type drone struct {
 	landed, standby, disarmed word
 	stand                     stand
 	stage                     stage
-	landings                  int // One that is missed only keeps the flight open.
+	landings                  []landing // One that is missed only keeps the flight open.
 	// tookOff is where its latest trip began, and travelled is whether that trip has led anywhere else.
 	tookOff   client.LngLat
 	travelled bool
@@ -68,7 +68,7 @@ type drone struct {
 func newDrone() *drone { return &drone{heard: map[uint32]arrivals{}} }
 
 func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
-	d.identity.twins.frames.hear(sequence, now)
+	d.identity.twins.frames.hear(m, sequence, now)
 	switch m := m.(type) {
 	case *common.MessageSystemTime:
 		date := time.UnixMicro(int64(m.TimeUnixUsec))
@@ -180,6 +180,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	}
 	d.latest, d.sequence = at, sequence
 	if d.doubt == noDoubt {
+		d.identity.last, d.identity.climbMS, d.identity.takenAt = at, climbMS, now
 		d.take(at, slow, now)
 	}
 }
@@ -190,6 +191,8 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
 	}
 	switch {
+	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow):
+		return replaced
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
 			d.identity.last = at
@@ -197,32 +200,16 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return twoDrones
 	case d.identity.twins.confused:
 		return twoDrones
-	case d.hasJustDisarmed(now) && slow && isUnexplained(at, d.identity.last): // A spare's first word, before twins have shown themselves.
+	case slow && (d.stage == flying || d.saysFlying(now)) && d.identity.standsApart(at, now):
 		return twoDrones
-	case sameBoot(d.clock.booted, d.identity.flew):
-		return noDoubt
-	case d.identity.shared(now): // Nothing shows which of the two is the flight's.
+	case !sameBoot(d.clock.booted, d.identity.flew) && d.identity.shared(now): // Nothing shows which of the two is the flight's.
 		return twoDrones
-	case d.stage != flying:
-		return noDoubt
-	case slow && isStill(d.identity.last, at): // It got a new battery before its landing was beyond doubt.
-		return noDoubt
 	}
-	// The drone was lost in the air, and an autopilot has booted since. One that stands somewhere may be a spare.
-	if !slow && (d.saysFlying(now) || distanceM(at.Point, d.identity.last.Point) <= samePlaceM) {
-		return noDoubt
-	}
-	return replaced
-}
-
-// hasJustDisarmed reports whether a heartbeat has said disarmed in flight, just after one that said armed.
-func (d *drone) hasJustDisarmed(now time.Time) bool {
-	return d.stage == flying && !d.saysArmed && now.Sub(d.armedAt) <= maxGap
+	return noDoubt
 }
 
 // take moves the drone to a position that is beyond doubt.
 func (d *drone) take(at client.Position, slow bool, now time.Time) {
-	d.identity.last = at
 	moves := d.stand.left || (d.saysFlying(now) && !slow)
 	if moves && d.stage != flying {
 		d.stage, d.tookOff, d.travelled = flying, at.Point, false
@@ -248,7 +235,7 @@ func (d *drone) take(at client.Position, slow bool, now time.Time) {
 	}
 	if d.stage == touchedDown && d.parked(now) {
 		d.stage = stopped
-		d.landings++
+		d.landings = append(d.landings, landing{at: at, travelled: d.travelled})
 	}
 }
 
@@ -325,8 +312,10 @@ func position(m *common.MessageGlobalPositionInt, date time.Time) client.Positio
 	return at
 }
 
-func isStill(from, to client.Position) bool {
-	return math.Hypot(distanceM(from.Point, to.Point), from.AltitudeM-to.AltitudeM) < stillStepM
+func isStill(from, to client.Position) bool { return apartM(from, to) < stillStepM }
+
+func apartM(a, b client.Position) float64 {
+	return math.Hypot(distanceM(a.Point, b.Point), a.AltitudeM-b.AltitudeM)
 }
 
 func degrees(lng, lat int32) client.LngLat {

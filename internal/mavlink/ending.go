@@ -24,21 +24,35 @@ type lastLanding struct {
 	plan   []client.Volume // The plan of which it was said.
 }
 
+// landing is where a drone has been parked after a trip, and whether that trip led away from its pad.
+type landing struct {
+	at        client.Position
+	travelled bool
+}
+
+// mayBePlanned is false for a landing beside a plan, and for a hop on the pad of a plan that leads elsewhere.
+func (l landing) mayBePlanned(plan []client.Volume) bool {
+	leadsAway := slices.ContainsFunc(plan, func(v client.Volume) bool { return !covers(v, l.at.Point) })
+	if leadsAway && !l.travelled {
+		return false
+	}
+	return slices.ContainsFunc(plan, func(v client.Volume) bool { return covers(v, l.at.Point) })
+}
+
 // reached reports whether a drone that is parked has finished a plan.
 func (l lastLanding) reached(d *drone, plan []client.Volume) bool {
-	switch {
-	case l.number == 0, d.landings < l.number:
-		return false
-	case !reflect.DeepEqual(plan, l.plan): // A new plan may have more stops.
+	if l.number == 0 || !reflect.DeepEqual(plan, l.plan) { // A new plan may have more stops.
 		return false
 	}
-	// A landing that nobody planned uses up the count. So the plan may still show that this one is not the last.
+	counted := 0
+	for _, made := range d.landings {
+		if made.mayBePlanned(plan) {
+			counted++
+		}
+	}
+	// An unplanned landing at one of the plan's pads is counted. So the plan may still show that this one is not the last.
 	at, end := d.report, endOf(plan)
-	leadsAway := slices.ContainsFunc(plan, func(v client.Volume) bool { return !covers(v, at.Point) })
-	if leadsAway && !d.travelled { // It has only hopped on its pad.
-		return false
-	}
-	return slices.ContainsFunc(plan, func(v client.Volume) bool {
+	return counted >= l.number && slices.ContainsFunc(plan, func(v client.Volume) bool {
 		return v.End.Equal(end) && !v.Start.After(at.Time) && covers(v, at.Point)
 	})
 }
@@ -68,7 +82,7 @@ func (e *escort) follow(ctx context.Context) (over bool) {
 	e.flight, e.readAt = flight, now
 	parked := e.drone.parked(now)
 	finished := parked && e.last.reached(e.drone, flight.Volumes)
-	landings := e.drone.landings
+	landings := len(e.drone.landings)
 	down := !e.heardAt.IsZero() && !e.drone.mayBeAloft(now)
 	lost := min(now.Sub(e.heardAt), now.Sub(e.began)) > lostAfter
 	e.mu.Unlock()

@@ -160,3 +160,19 @@ func TestAReportThatTheEndOvertakesIsNoFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestALandingThatThePlanRulesOutIsNotCounted(t *testing.T) {
+	for name, outS := range map[string]int{"a hop": 0, "between its areas": 10, "beyond the plan": 30} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.flight.Volumes = []client.Volume{over(200, 0, 910), over(0, 0, 920)}
+				r.run(Bridge{Landings: 2})
+				r.trip(outS, 0)
+				r.trip(20, 20+outS) // It is home to reload.
+				require.Zero(r, r.ends)
+				r.trip(20, 20)
+				require.Equal(r, 1, r.ends)
+			})
+		})
+	}
+}

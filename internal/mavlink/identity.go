@@ -4,6 +4,7 @@ package mavlink
 // A router gives both one address, so they are told apart by when they booted and by where they are.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,11 @@ type identity struct {
 	flew time.Time
 	// last is the newest position that was taken for the flight's drone.
 	last client.Position
+	// takenAt is when a position was last beyond doubt, and climbMS is how fast the drone then rose or sank.
+	takenAt time.Time
+	climbMS float64
+	// stranger is the boot time of the latest autopilot that first showed itself away from where the drone was lost.
+	stranger time.Time
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
 	alone    solo
@@ -82,6 +88,32 @@ func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 	return false
 }
 
+// isStranger reports whether an autopilot that has booted since the drone was last heard in the air may be another drone's.
+//
+// A spare on its pad looks like the drone with a new battery, and may go on to fly the same route.
+// So an autopilot is the drone's only if its very first position takes up where the drone left off.
+func (i *identity) isStranger(booted time.Time, at client.Position, slow bool) bool {
+	if sameBoot(booted, i.flew) {
+		return false
+	}
+	flownM := *i.last.SpeedMS * min(at.Time.Sub(i.last.Time), maxAge).Seconds()
+	fliesOn := !slow && distanceM(at.Point, i.last.Point) <= samePlaceM+flownM
+	if !fliesOn && !isStill(i.last, at) {
+		i.stranger = booted
+	}
+	return sameBoot(booted, i.stranger)
+}
+
+// standsApart reports whether a position that stands still is not where the drone's speed has just taken it.
+// It is a spare's, before twins have shown themselves, or else a corrected fix, which is followed once no other comes.
+func (i *identity) standsApart(at client.Position, now time.Time) bool {
+	if now.Sub(i.takenAt) >= correctedAfter {
+		return false
+	}
+	flownM := math.Hypot(*i.last.SpeedMS, i.climbMS) * min(at.Time.Sub(i.last.Time), time.Second).Seconds()
+	return apartM(i.last, at) > stillStepM+flownM
+}
+
 // leaps reports whether a position is too far away to be the drone's. Two drones that were switched on together differ only so.
 //
 // A fix that is corrected by 250 m leaps too. But then nothing more comes from the old place, and heartbeats
@@ -109,11 +141,11 @@ func (i *identity) leaps(at client.Position, flies bool, armedAt, now time.Time)
 
 // outOfReach holds for a spare for as long as that is heard, however long the flight's own drone is silent.
 func (i *identity) outOfReach(at client.Position, now time.Time) bool {
-	apartM := distanceM(at.Point, i.last.Point)
+	acrossM := distanceM(at.Point, i.last.Point)
 	switch {
-	case i.last.Time.IsZero(), apartM <= samePlaceM:
+	case i.last.Time.IsZero(), acrossM <= samePlaceM:
 		return false
-	case apartM > reachM(at.Time.Sub(i.last.Time)):
+	case acrossM > reachM(at.Time.Sub(i.last.Time)):
 		i.leapedTo = at.Point
 		return true
 	}

@@ -48,3 +48,14 @@ func TestOneDroneWithAnUnsteadyClockIsNoPairOfTwins(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnsteadyClockOnALinkThatReordersIsNoPairOfTwins(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.alter = changing(func(m *common.MessageSystemTime) { m.TimeUnixUsec += uint64(r.steps%2) * 1_000_000 })
+		r.delays = func() []int { return []int{2 * (r.steps % 2)} }
+		r.takeOff()
+		r.stay(15)
+		require.Zero(r, r.declarations)
+	})
+}

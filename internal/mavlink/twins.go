@@ -2,9 +2,10 @@ package mavlink
 
 // A spare that is switched on with the flight's drone, and stands near it, has nearly its boot time and its place. Nothing then
 // says which of the two a message is from. This file notices such twins, and neither is believed until only one can be meant.
+//
+// One drone's fix and clock can go to and fro as well. So no place or date shows twins unless two voices are heard.
 
 import (
-	"math"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -28,30 +29,15 @@ type twins struct {
 	armed bool
 	// apartAt is when two positions were last so far apart that their places tell the drones apart.
 	apartAt time.Time
-	// left is the earlier of those two places, and backAt is when a position last leapt back to such a place.
+	// left is the earlier of those two places, and backAt is when a second voice last led back to such a place.
 	left   client.LngLat
 	backAt time.Time
 	// turns has the last three times at which heartbeats changed between armed and disarmed, the earliest first. One short hop gives two.
 	turns  [3]time.Time
 	second secondClock
-	frames frameCount
+	frames series
 	// jitter is the most that dates have moved the boot, while the time since boot kept pace.
 	jitter time.Duration
-}
-
-// frameCount follows the numbers of frames. One autopilot numbers all its frames in one
-// series, however its dates jitter. Two have a series each, so going from one to the other and back goes backwards once.
-type frameCount struct {
-	last byte
-	// brokeAt is when a number last failed to follow the one before.
-	brokeAt time.Time
-}
-
-func (c *frameCount) hear(sequence byte, now time.Time) {
-	if int8(sequence-c.last) <= 0 {
-		c.brokeAt = now
-	}
-	c.last = sequence
 }
 
 // secondClock is a run of SYSTEM_TIME that puts the boot a few seconds from where the drone's clock does.
@@ -60,6 +46,14 @@ type secondClock struct {
 	// firstDate is the latest date of the drone's clock, and aloneSince is since when that has not moved.
 	firstDate, aloneSince time.Time
 }
+
+// twoVoices reports whether frames have lately come from two autopilots. A router may number
+// both drones' frames afresh, but an armed drone and a parked one still contradict each other.
+func (t *twins) twoVoices(now time.Time) bool {
+	return now.Sub(t.frames.brokeAt) <= patience || t.armedByTurns(now)
+}
+
+func (t *twins) armedByTurns(now time.Time) bool { return now.Sub(t.turns[0]) <= patience }
 
 func (t *twins) show(now time.Time) {
 	t.heardAt = now
@@ -90,7 +84,7 @@ func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
 	case !date.After(s.date): // A repeat.
 		return false
 	case c.latest.After(s.firstDate):
-		if !t.frames.brokeAt.Before(s.aloneSince) && apart > t.jitter+clockJitter {
+		if t.twoVoices(now) && apart > t.jitter+clockJitter {
 			t.show(now)
 		}
 		s.firstDate, s.aloneSince = c.latest, now
@@ -107,13 +101,13 @@ func (t *twins) compare(a, b client.Position, now time.Time) {
 	}
 	between, acrossM := a.Time.Sub(b.Time).Abs(), distanceM(a.Point, b.Point)
 	if acrossM > reachM(between) {
-		if distanceM(a.Point, t.left) <= samePlaceM {
+		if distanceM(a.Point, t.left) <= samePlaceM && t.twoVoices(now) {
 			t.backAt = now
 		}
 		t.apartAt, t.left = now, b.Point
 	}
 	inTwoPlaces := between <= time.Second && isUnexplained(a, b)
-	if inTwoPlaces && now.Sub(t.turns[0]) <= patience {
+	if inTwoPlaces && t.armedByTurns(now) {
 		t.show(now)
 	}
 }
@@ -121,5 +115,5 @@ func (t *twins) compare(a, b client.Position, now time.Time) {
 // isUnexplained reports whether two positions are further apart than their speeds allow.
 func isUnexplained(a, b client.Position) bool {
 	explainedM := slackM + (max(*a.SpeedMS, *b.SpeedMS)+slackMS)*a.Time.Sub(b.Time).Abs().Seconds()
-	return math.Hypot(distanceM(a.Point, b.Point), a.AltitudeM-b.AltitudeM) > explainedM
+	return apartM(a, b) > explainedM
 }

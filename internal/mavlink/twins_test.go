@@ -1,0 +1,81 @@
+package mavlink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+)
+
+func TestAFixThatGlitchesOnThePadIsNoSecondDrone(t *testing.T) {
+	for link, delays := range map[string][][]int{"sound": {{0}}, "lossy": {{0}, {0}, {}}, "repeating": {{0, 1}}, "reordering": {{0}, {0}, {2}}} {
+		for _, glitches := range []int{1, 4} {
+			t.Run(fmt.Sprint(link, glitches), func(t *testing.T) {
+				simulate(t, func(r *rig) {
+					r.delays = func() []int { return delays[r.steps%len(delays)] }
+					r.run(Bridge{})
+					r.stay(5)
+					r.armed = true
+					for i := range 2 * glitches {
+						r.northM = float64(300 * (1 - i%2))
+						r.stay(1)
+					}
+					r.stay(1)
+					r.armed = false
+					r.stay(30)
+					require.Zero(r, r.declarations)
+					require.Equal(r, client.StatusGround, r.last().Status)
+					require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestANearSpareNeverPassesForTheDroneInTheAir(t *testing.T) {
+	for _, awayM := range []float64{-3, -10, -120} {
+		for _, laterMS := range []int{-4000, -1500, -500, -200, 0, 200, 500, 1500, 4000} {
+			later := time.Duration(laterMS) * time.Millisecond
+			for _, number := range []byte{0, 70, 140, 210} {
+				for _, onThePad := range []bool{true, false} {
+					t.Run(fmt.Sprint(awayM, later, number, onThePad), func(t *testing.T) {
+						simulate(t, func(r *rig) {
+							r.sequence = number
+							r.run(Bridge{})
+							r.stay(2)
+							if !onThePad {
+								r.takeOff()
+							}
+							r.Cleanup(r.spareAt(awayM, r.booted.Add(later)))
+							r.takeOff()
+							for _, at := range r.reports {
+								require.False(r, at.Status == client.StatusAirborne && distanceM(at.Point, north(0)) > 1, "at %v", at.Time)
+							}
+							r.reports = nil // Their dates may be off by clockJitter.
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestADroneThatBootsAfterAnotherIsLostIsNotTakenForIt(t *testing.T) {
+	for _, outS := range []int{0, 17, 300} {
+		simulate(t, func(r *rig) {
+			r.run(Bridge{Landings: 1})
+			r.takeOff()
+			r.move(outS, 10, 0)
+			r.sleep(10 * time.Second) // It hovers there unheard, and from now on the rig is a spare on the first pad.
+			r.truth, r.armed, r.booted = truth{}, false, time.Now()
+			r.trip(35, 0)
+			require.Zero(r, r.ends)
+			require.True(r, r.last().Time.Before(r.booted))
+			require.Equal(r, client.StateNonconforming, r.flight.State)
+			require.Contains(r, r.news, string(replaced))
+		})
+	}
+}
