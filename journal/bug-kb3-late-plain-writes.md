@@ -19,6 +19,17 @@ Only what the request itself says can date it, so each thing that a plain one ma
 
 A refusal with a challenge, such as 425, would be exact, but a program that follows the standard does not answer it. `TestAPlainClientMayMeanWhatLooksLate` sends the same requests and demands that they land, so no rule can pass both tests.
 
-Why credentials and settings do not demand a basis is in [a later page](standard-field.md#http). It was weighed again, for imports too, and not built: 68 of the independent testers' programs send one of those as a plain request, as the manual allows, and would stop. The late copy of a call whose retry succeeded is now stopped by [any `Idempotency-Key`](bug-ordinary-key-is-ignored.md).
+The late copy of a call whose retry succeeded is stopped by [any `Idempotency-Key`](bug-ordinary-key-is-ignored.md).
 
-**Test.** `api.TestKnownIssueALatePlainWriteLandsIfItsConnectionStaysOpen` is expected to fail.
+**Two defaults that refuse were built, and dropped.** Each ran the script that shows this bug, and the 25 scripts on closed sky and repeats. Independent testers wrote those from the manual of 89deb96.
+
+| The default | This bug's script | The other 25 |
+|---|---|---|
+| 428 for a write with no key or basis that issues a credential, or puts settings, logins, hosts, terms or an import | It stops at its first plain issue of a credential. Its late `DELETE` and late change are outside the rule, since the fixed interface has them plain | Two fail. One gets no credential. In the other an authority's first import is refused, and **two flights are cleared into its prohibited zones** |
+| 425 for a plain write that would undo a recent verdict, in place of the hold | It stops as it files an id whose `DELETE` found nothing, which it means to do | Three fail, each at a request that was meant. One is a drone's plan out of a new restriction |
+
+The first stops every such program at each call, to save it from a proxy's rare delay. Imports gain little from it, since one that opens sky [names its edition](naming-an-edition.md) already. The second breaks the fixed interface, and still misses a try that is later than the node's memory of verdicts.
+
+**What was kept.** The one program of our own that still wrote plainly was the console. A filing of its that was held up landed after the flight's cancellation had found nothing. Its writes now state a basis, which costs each one more trip to the node. Three helpers of its tests, which deliver a write behind the page's back, now follow the 425 too.
+
+**Test.** `e2e.TestConsoleWritesDoNotLandLate`. `api.TestKnownIssueALatePlainWriteLandsIfItsConnectionStaysOpen` is expected to fail.

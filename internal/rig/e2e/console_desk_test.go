@@ -53,9 +53,9 @@ func aPressIsShownUntilItIsSettled(d *desk) {
 		d.run(`const fetch = window.fetch; window.lose = undefined; window.fetch = (path, options) => {
 			if (options.method === "GET" || !path.startsWith("/v1/flights/")) return fetch(path, options);
 			window.fetch = fetch;
-			window.arrive = () => fetch(path, {...options, signal: undefined});
+			window.arrive = () => %s;
 			return new Promise((_, reject) => window.lose = reject);
-		}`)
+		}`, getVerdict)
 		d.pressIn("#selected", press.label)
 		d.sees("#selected", press.doing+"…")
 		require.Nil(d.t, d.run(`return $("#selected .actions :enabled")?.innerText ?? null`))

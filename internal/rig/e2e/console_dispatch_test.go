@@ -129,7 +129,7 @@ func testConsoleChange(b *browser, own, emergency *client.Client) {
 func testConsoleLostAnswer(b *browser, own *client.Client) {
 	b.plan("lost", "38.63", 900)
 	b.sees("#verdict", "File this flight")
-	b.run(`const fetch = window.fetch; window.fetch = (path, options) => fetch(path, options).then((answer) => options.method === "PUT" ? Promise.reject() : answer)`)
+	b.run(`const fetch = window.fetch; window.fetch = (path, options) => options.method === "PUT" ? %s.then(() => Promise.reject()) : fetch(path, options)`, getVerdict)
 	b.click("#verdict .primary")
 	b.sees("#verdict", "No verdict yet")
 	filed := mustRead(b.t, own, "lost")

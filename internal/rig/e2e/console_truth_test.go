@@ -103,9 +103,9 @@ func (d *desk) lose(arrives bool) {
 	d.run(`const fetch = window.fetch; window.fetch = async (path, options) => {
 		if (options.method !== "PUT") return fetch(path, options);
 		window.fetch = fetch;
-		if (%t) await fetch(path, {...options, signal: undefined});
+		if (%t) await %s;
 		throw new Error("lost");
-	}`, arrives)
+	}`, arrives, getVerdict)
 }
 
 func (d *desk) valueOf(name string) any { return d.run(`return $("[name=%s]").value`, name) }

@@ -5,6 +5,8 @@ import type { Flight, Reservation } from "./types";
 
 const storageKey = "airpact-credential";
 const answerWithinMs = 6000;
+const basisHeader = "Airpact-Basis";
+const needsBasis = 425;
 /** No credential or login's token is longer. */
 export const maxCredentialLength = 8 << 10;
 
@@ -46,12 +48,26 @@ export function takeLinkCredential(): boolean {
   return true;
 }
 
+/**
+ * Sends a write with a basis, which shows how old it is. So a try that a proxy holds up cannot land after a later verdict.
+ * The first try states 0, and only fetches one.
+ */
+async function fetchWithBasis(path: string, options: RequestInit): Promise<Response> {
+  for (let basis = "0"; ; ) {
+    const response = await fetch(path, { ...options, headers: { ...options.headers, [basisHeader]: basis } });
+    if (response.status !== needsBasis) return response;
+    await response.text();
+    basis = response.headers.get(basisHeader) ?? "0";
+  }
+}
+
 /** The body is JSON text. With a token, the call is refused unless that is still the flight's. */
 export async function callForText(method: string, path: string, body?: string, token?: string): Promise<string> {
   let response: Response;
   let text: string;
+  const writes = method !== "GET" && path.startsWith(flightPath(""));
   try {
-    response = await fetch(path, {
+    response = await (writes ? fetchWithBasis : fetch)(path, {
       method,
       headers: {
         ...(signedIn() && { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}` }),
