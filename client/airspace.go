@@ -158,6 +158,8 @@ type Terms struct {
 	Closures []Closure `json:"closures"`
 	// Assurance is Certified or Majority in the answer to their publication.
 	Assurance string `json:"assurance,omitempty"`
+	// Undone, in the list at their own provider, says that the pool has undone the last terms that it published.
+	Undone bool `json:"undone,omitzero"`
 }
 
 // TermsList holds the terms of every region.

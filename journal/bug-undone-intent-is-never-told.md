@@ -12,4 +12,4 @@ Native restrictions and imports have [a flag](bug-undone-restriction-is-not-flag
 
 **Cost.** Nothing outside a fork. A USS may hear from several nodes, and of a change that it made itself on the winning side.
 
-**Test.** `TestAManagerIsToldWhatAForkUndid`. What remains is `TestKnownIssueUndoneTermsAreNotFlagged`.
+**Test.** `TestAManagerIsToldWhatAForkUndid`. What remains is `TestKnownIssueAnUndoneStandardSubscriptionIsNotPosted`.

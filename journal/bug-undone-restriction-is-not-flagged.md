@@ -10,8 +10,10 @@
 
 Publishing an undone restriction again by itself was weighed and not built. The book does not hold an import's file, a raw reservation may now be refused, and a wrong guess would close sky that was lifted.
 
-Terms have no flag yet, as `TestKnownIssueUndoneTermsAreNotFlagged` shows. They have no token or cursor to note, and their owner is the provider, which gets the alarm `undone`. An authority has no address to post to, so it learns by a read or from its provider. If the hash is forgotten, a zone that was changed by hand and then lifted by an import is flagged wrongly, and a later change on the winning side that got no answer hides a loss.
+Terms have no token or cursor, so their note holds the closures themselves. If the hash is forgotten, later terms that got no answer are flagged wrongly, until their retry.
+
+An authority has no address to post to, so it learns by a read or from its provider. If the hash is forgotten, a zone that was changed by hand and then lifted by an import is flagged wrongly, and a later change on the winning side that got no answer hides a loss.
 
 **Cost.** On a bare majority each such write waits for one write of the book, and gets 504 without it. A lift does without. A healthy pool makes one local read.
 
-**Test.** `api.TestAnUndoneRestrictionOrRawReservationIsFlaggedUntilItIsWrittenAgain`, and the three after it.
+**Test.** `api.TestAnUndoneRestrictionOrRawReservationIsFlaggedUntilItIsWrittenAgain`, the three after it, and `TestUndoneTermsAreFlaggedUntilTheNext`.

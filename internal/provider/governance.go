@@ -15,17 +15,24 @@ import (
 type Terms struct {
 	Region   string
 	Closures []index.Closure
+	// Undone says that the pool has undone the last terms that this provider put.
+	Undone bool
 }
 
 // Terms returns every provider's terms, in the charter's order.
 func (p *Provider) Terms(ctx context.Context) ([]Terms, error) {
+	answers := p.Lineage().RawAnswers()
 	pact, err := p.Charter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	undone, err := answers.Undone(ctx, Subject{Terms: true})
 	if err != nil {
 		return nil, err
 	}
 	terms := make([]Terms, len(pact.Providers))
 	for i, member := range pact.Providers {
-		terms[i] = Terms{member.ID, p.index.Terms(member.ID)}
+		terms[i] = Terms{member.ID, p.index.Terms(member.ID), undone && member.ID == p.id}
 	}
 	return terms, nil
 }

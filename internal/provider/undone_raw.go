@@ -1,6 +1,6 @@
 package provider
 
-// This file makes sure that an authority or a provider learns when the pool undoes a restriction, a raw reservation or an import.
+// This file makes sure that an authority or a provider learns when the pool undoes a restriction, a raw reservation, an import or terms.
 //
 // An authority is told `majority` of a restriction, and a fork then undoes it. The sky is open, and the restriction
 // reads like one that never was. So the book notes each such answer before it is given. Once a fresh index lacks what
@@ -26,14 +26,18 @@ const answeredPrefix = "answered/"
 var ErrEntryUndone = failure(http.StatusNotFound, "undone",
 	"the pool has undone this, since only a bare majority held it, and its sky is open; put it again if it is still needed")
 
-// Subject is what a raw write is about: an entry, or else an authority's set of geozones.
+// Subject is what a raw write is about: an entry, an authority's set of geozones, or the terms of the provider's region.
 type Subject struct {
 	Entry     index.ID `json:"entry,omitzero"`
 	Authority string   `json:"authority,omitzero"`
 	Set       string   `json:"set,omitzero"`
+	Terms     bool     `json:"terms,omitzero"`
 }
 
 func (s Subject) noteName() string {
+	if s.Terms {
+		return answeredPrefix + "terms"
+	}
 	if s.Set != "" {
 		return answeredPrefix + index.ImportedID(s.Authority, s.Set).String() + "/set"
 	}
@@ -43,13 +47,15 @@ func (s Subject) noteName() string {
 // RawAnswer is what a raw write's owner is told.
 type RawAnswer struct {
 	Subject
-	// Place is the entry's cursor, or the set's edition.
+	// Place is the entry's cursor, or the set's edition. Terms have none.
 	Place uint64 `json:"place"`
 	// Token and Expires are those of a live entry, and zero for one that was removed.
 	Token   string `json:"token,omitzero"`
 	Expires int64  `json:"expires,omitzero"`
 	// ZoneOf is the set of an entry that was imported.
 	ZoneOf string `json:"zone_of,omitzero"`
+	// Closures are those of the terms.
+	Closures []index.Closure `json:"closures,omitempty"`
 }
 
 // AnswerOf returns the answer that shows a version of a raw entry.
@@ -84,7 +90,7 @@ func (r RawAnswers) Tell(ctx context.Context, answer RawAnswer, certified bool) 
 		return nil
 	}
 	wait := attempts.DutyTimeout
-	removes := answer.Set == "" && answer.Token == ""
+	removes := answer.Entry != index.ID{} && answer.Token == ""
 	if removes { // It can do without the book, since to undo it only holds more sky.
 		wait = optionalWriteWait
 	}
@@ -108,7 +114,7 @@ func (r RawAnswers) tellOnce(ctx context.Context, answer RawAnswer, certified bo
 	}
 	note := answerNote{RawAnswer: answer, Basis: attempts.BasisAt(p.log, p.index.Seq()), stored: was.stored}
 	if was.stored != nil {
-		overtaken := was.Place >= answer.Place && r.stands(was)
+		overtaken := !answer.Terms && was.Place >= answer.Place && r.stands(was)
 		if !r.shows(answer) || overtaken { // This may be the repeat of an older call.
 			return nil
 		}
@@ -145,6 +151,9 @@ func (r RawAnswers) isUndone(ctx context.Context, note answerNote) (bool, error)
 // shows reports whether the local index holds just what an answer says.
 func (r RawAnswers) shows(answer RawAnswer) bool {
 	x := r.h.p.index
+	if answer.Terms {
+		return slices.Equal(x.Terms(r.h.p.id), answer.Closures)
+	}
 	if answer.Set != "" {
 		return x.SetEdition(answer.Authority, answer.Set).Since == answer.Place
 	}
@@ -171,6 +180,9 @@ func (r RawAnswers) stands(note answerNote) bool {
 // hasMovedOn is for a node that has forgotten the log's hash at an answer. It reports whether something later explains why that does not show.
 func (r RawAnswers) hasMovedOn(answer answerNote) bool {
 	p := r.h.p
+	if answer.Terms { // Later terms that were answered would have replaced the note.
+		return false
+	}
 	if answer.Set != "" {
 		return p.index.SetEdition(answer.Authority, answer.Set).Since > answer.Place
 	}
@@ -200,6 +212,9 @@ func decodeAnswer(value []byte) (answerNote, error) {
 
 func (r RawAnswers) put(ctx context.Context, note answerNote) error {
 	value, _ := json.Marshal(note) // It cannot fail.
+	if note.Terms { // Terms never expire, so nor does their one note.
+		return r.replace(ctx, note, book.Txn{Puts: []book.Put{{Key: records.NoteKey(note.noteName()), Value: value}}})
+	}
 	return r.replace(ctx, note, book.Txn{Puts: records.Note(note.noteName(), value, r.h.p.index.Present())})
 }
 
@@ -241,7 +256,8 @@ func rawReviewer(p *Provider) dutyStep {
 		case failure != nil:
 			return false, failure
 		case undone && !note.Undone:
-			p.logger.Warn("the pool has undone a restriction, a raw reservation or an import", "reservation", note.Entry, "authority", note.Authority, "set", note.Set)
+			p.logger.Warn("the pool has undone a restriction, a raw reservation, an import or terms",
+				"reservation", note.Entry, "authority", note.Authority, "set", note.Set, "terms", note.Terms)
 			note.Undone = true
 			err = r.put(ctx, note)
 		case !undone && certified && note.Basis.Seq() <= seen:

@@ -43,6 +43,8 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.duties.Every(ctx, archiveInterval, func() { p.closings.dropArchived(p.records) })
 	reseal := p.resealer()
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
+	recordClosings := closingsRecorder(p)
+	p.duties.Every(ctx, reviewInterval, func() { p.lead(ctx, recordClosings) })
 	reviewRaw := rawReviewer(p)
 	p.duties.Every(ctx, sweepInterval, func() { p.lead(ctx, reviewRaw) })
 	expire := p.expirer()

@@ -1665,6 +1665,7 @@ components:
       required: [closures]
       properties:
         assurance: {$ref: "#/components/schemas/Assurance"}
+        undone: {type: boolean, description: "In the list at their own provider: the pool has undone its last terms, so put them again."}
         region: {type: string}
         closures:
           type: array

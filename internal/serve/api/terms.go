@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -18,7 +19,9 @@ func (s *Server) listTerms(ctx context.Context, c *Call) error {
 	}
 	var list client.TermsList
 	for _, terms := range all {
-		list.Terms = append(list.Terms, termsOutput(terms.Region, terms.Closures))
+		out := termsOutput(terms.Region, terms.Closures)
+		out.Undone = terms.Undone
+		list.Terms = append(list.Terms, out)
 	}
 	return c.JSON(http.StatusOK, list)
 }
@@ -26,8 +29,9 @@ func (s *Server) listTerms(ctx context.Context, c *Call) error {
 func (s *Server) putTerms(ctx context.Context, c *Call) error {
 	var in struct {
 		Region string `json:"region"`
-		// Assurance is ignored, so that an answer can be sent again.
+		// Assurance and Undone are ignored, so that an answer can be sent again.
 		Assurance string `json:"assurance"`
+		Undone    bool   `json:"undone"`
 		Closures  []struct {
 			Start         instant `json:"start"`
 			End           instant `json:"end"`
@@ -56,6 +60,10 @@ func (s *Server) putTerms(ctx context.Context, c *Call) error {
 		return err
 	}
 	certified, err := lineage.AllCertified()
+	if err == nil {
+		answer := provider.RawAnswer{Subject: provider.Subject{Terms: true}, Closures: closures}
+		err = lineage.RawAnswers().Tell(ctx, answer, certified)
+	}
 	terms := termsOutput(s.provider.ID(), closures)
 	terms.Assurance = client.AssuranceOf(certified)
 	return c.answer(&terms, err)

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -145,14 +144,21 @@ func TestOnlyABareMajorityPastTheGateKeepsNotesOfRawAnswers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUndoneTermsAreNotFlagged(t *testing.T) {
-	var flagged bool
-	eachMemory(t, func(_ *testing.T, p weakPool, settle func()) {
-		p.Weaken()
-		p.says(200, "PUT", "/v1/terms", "", map[string]any{"closures": []client.Closure{{BelowPriority: 50}}})
-		p.Undo()
-		settle()
-		flagged = p.says(200, "GET", "/v1/terms", "", nil)
+func TestUndoneTermsAreFlaggedUntilTheNext(t *testing.T) {
+	eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+		put := func(closures ...client.Closure) {
+			require.False(t, p.says(200, "PUT", "/v1/terms", "", client.Terms{Closures: append([]client.Closure{}, closures...), Undone: true}))
+		}
+		flagged := func() bool { settle(); return p.says(200, "GET", "/v1/terms", "", nil) }
+		for _, closures := range [][]client.Closure{{{BelowPriority: 50}}, {}} {
+			p.Weaken()
+			put(client.Closure{BelowPriority: 10})
+			put(closures...)
+			require.False(t, flagged())
+			p.Undo()
+			require.True(t, flagged())
+			put(closures...)
+			require.False(t, flagged())
+		}
 	})
-	known.Issue(t, flagged, "undone terms read like those that were never put")
 }
