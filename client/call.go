@@ -322,12 +322,12 @@ func (c *Client) exchange(ctx context.Context, at *node, request Request, body [
 	if request.Method != http.MethodPost || request.Path != "/v1/credentials" { // A repeat issues another, so that waits out a pause.
 		defer c.leaveIfFrozen(ctx, at, leave)()
 	}
-	first, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	first, cancel := withPatience(ctx, c.config.AttemptTimeout)
 	defer cancel()
 	if status, again, err := c.askOnce(first, at, request, body, out); !again {
 		return status, err
 	}
-	rest, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	rest, cancel := withPatience(ctx, c.config.AttemptTimeout)
 	defer cancel()
 	return c.ask(rest, at, request, body, out)
 }
@@ -351,6 +351,12 @@ func (c *Client) askOnce(ctx context.Context, at *node, request Request, body []
 		c.basis.refused(request.tries.stated)
 	}
 	learnt := c.basis.learn(response.Header)
+	if p, bounded := ctx.(*patience); bounded {
+		response.Body = &arriving{ReadCloser: response.Body, onStep: func() {
+			p.timer.Reset(p.lasts)
+			at.heard.Store(int64(time.Since(c.made)))
+		}}
+	}
 	status, err = readAnswer(response, out)
 	return status, status == http.StatusTooEarly && learnt, err
 }

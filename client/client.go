@@ -55,7 +55,8 @@ type Config struct {
 	// ResumeFor is how long a stream that has broken goes on trying to resume. The default is RetryFor.
 	// A Login that gives no token, although its issuer can be reached, ends the stream after RetryFor.
 	ResumeFor time.Duration
-	// AttemptTimeout bounds one attempt, and starts afresh once if that must fetch a basis. The default is 6 s.
+	// AttemptTimeout bounds one attempt, and starts afresh once if that must fetch a basis,
+	// and with each 64 KiB of its answer. The default is 6 s.
 	AttemptTimeout time.Duration
 	// OnAttempt sees every attempt as it ends, on the caller's goroutine and
 	// with the caller's context.

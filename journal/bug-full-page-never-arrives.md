@@ -1,11 +1,13 @@
-# A full page never arrives over a thin link (open)
+# A full page never arrived over a thin link
 
 **Found by** a reading of 89deb96, during independent testing.
 
-**How it shows.** At 4 Mbit/s, the Go client gives up every try at a page of 4 MiB. At 8 Mbit/s it arrives. The Python and TypeScript packages have the same limit.
+**How it showed.** At 4 Mbit/s, the Go client gave up every try at a page of 4 MiB. At 8 Mbit/s it arrived. The Python and TypeScript packages did the same.
 
-**Cause.** A try ends after 6 s, even while its answer is arriving.
+**Cause.** A try ended after 6 s, even while its answer was arriving. The node made the same mistake with 20 s, which would have cut the page below 1.7 Mbit/s.
 
-**What would fix it.** Each client could count those 6 s from the last bytes that came, with a floor on their pace, so that a node which trickles is still left. That has not been built. Meanwhile, the Go client's `AttemptTimeout` can be raised.
+**Fix.** A client's 6 s start afresh with each 64 KiB of the answer, which also count as a sign of life. A node's 20 s start afresh with each MiB. So a full page needs about 0.5 Mbit/s, and a peer that only trickles is still left.
 
-**Test.** `TestKnownIssueAFullPageNeverArrivesOverAThinLink`.
+**Cost.** A node that sends at just 90 kbit/s can keep a call for six minutes. A slow reader can keep a page in its own operator's share of memory for 100 s, and not 20.
+
+**Tests.** `client.TestAFullPageArrivesOverAThinLinkButATrickleIsLeft`, its namesakes in both packages, and `web.TestEachPartOfALongAnswerHasItsOwnTime`.

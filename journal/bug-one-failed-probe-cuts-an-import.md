@@ -12,4 +12,4 @@ The first attempt let a try go on once probes succeeded again. That brought back
 
 **Cost.** The file is sent twice.
 
-**Test.** `test_an_import_that_is_cut_late_is_repeated`, and its namesake in TypeScript.
+**Test.** `test_an_import_that_is_cut_late_is_repeated`, and its namesake in TypeScript. At first those bounded neither the time nor the tries. They now state when the call ends, and the first also when each try begins. `test_an_import_that_is_cut_every_time_is_given_up` bounds the repeats.

@@ -54,7 +54,7 @@ import (
 const (
 	// requestWait leaves time to answer within the promised 5 s, even on a busy machine.
 	requestWait = 4 * time.Second
-	// sendWait is how long a client has to take its answer, from when it asked.
+	// sendWait is how long a client has to take its answer, or each MiB of a long one.
 	sendWait = 20 * time.Second
 	// idleWait outlasts the time for which load balancers keep an idle connection: 600 s on Google Cloud, and an
 	// hour in Envoy. A request that crosses the node's close is lost. Package web bounds how many are open.

@@ -192,3 +192,17 @@ func TestNothingOfOneRequestOrAnswerPassesToTheNext(t *testing.T) {
 		require.Equal(t, step.etag, response.Header.Get("Etag"))
 	}
 }
+
+func TestEachPartOfALongAnswerHasItsOwnTime(t *testing.T) {
+	t.Parallel()
+	part := make([]byte, GatherBytes+1)
+	url, client := start(t, false, func(w http.ResponseWriter, _ *http.Request) {
+		for range 3 {
+			_, _ = w.Write(part)
+			_ = w.(*writer).conn.SetWriteDeadline(time.Unix(1, 0)) // That part has taken all of its time.
+		}
+	})
+	_, answer, err := fetch(t, client, http.MethodGet, url, nil)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bytes.Repeat(part, 3), answer))
+}

@@ -46,7 +46,7 @@ type writer struct {
 	header http.Header
 	body   *gathered // nil while there is nothing
 
-	// timeout is how long sending may take, unless its handler sets a deadline.
+	// timeout is how long sending each part may take, unless its handler sets a deadline.
 	timeout            time.Duration
 	streaming, chunked bool
 }
@@ -105,6 +105,9 @@ func (w *writer) send(last bool) error {
 	defer framers.Put(out)
 	out.Reset(w.conn)
 	defer out.Reset(nil)
+	if !w.conn.ownDeadline.Load() {
+		_ = w.conn.SetWriteDeadline(time.Now().Add(w.timeout))
+	}
 	if !w.streaming {
 		w.beginStream(out)
 	}
@@ -141,9 +144,6 @@ func (w *writer) beginStream(out *bufio.Writer) {
 		head.SetContentLength(-2) // It ends with the connection.
 	}
 	_ = head.Write(out)
-	if !w.conn.ownDeadline.Load() {
-		_ = w.conn.SetWriteDeadline(time.Now().Add(w.timeout))
-	}
 }
 
 // inOneWrite sends a body in one system call, where a buffer would make two and TLS one for each record.

@@ -65,6 +65,22 @@ class Freezing:
 
 
 class Timing(unittest.TestCase):
+    def test_a_full_page_arrives_over_a_thin_link_but_a_trickle_is_left(self) -> None:
+        async def read(bits_a_second: int) -> None:
+            async def page() -> AsyncIterator[bytes]:
+                for _ in range(256):
+                    await asyncio.sleep(8 * 16384 / bits_a_second)
+                    yield b" " * 16384
+                yield b"{}"
+
+            link = httpx.MockTransport(lambda _: httpx.Response(200, content=page()))
+            await AsyncClient("https://a.invalid", "t", transport=link).request("GET", "/v1/flights")
+
+        simulate(read(4_000_000))
+        simulate(read(100_000))
+        with self.assertRaises(Unreachable):
+            simulate(read(50_000))
+
     def test_fetching_a_basis_takes_none_of_a_trys_time(self) -> None:
         async def slowly(request: httpx.Request) -> httpx.Response:
             await asyncio.sleep(4)

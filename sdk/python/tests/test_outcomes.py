@@ -181,14 +181,39 @@ class Outcomes(unittest.TestCase):
         simulate(call())
 
     def test_an_import_that_is_cut_late_is_repeated(self) -> None:
+        async def call(first_takes_s: float) -> None:
+            tries: list[float] = []
+
+            async def answer(request: httpx.Request) -> httpx.Response:
+                if request.method == "PUT":
+                    tries.append(now())
+                    await asyncio.sleep(first_takes_s if len(tries) == 1 else 60)
+                if 40 < now() < 42:
+                    raise httpx.ConnectError("")
+                return ok(request)
+
+            await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            self.assertEqual([round(began) for began in tries], [0, 46])
+            self.assertEqual(round(now()), 106)
+
+        simulate(call(60))
+        simulate(call(3600))  # Its connection has died silently.
+
+    def test_an_import_that_is_cut_every_time_is_given_up(self) -> None:
+        tries: list[float] = []
+
         async def answer(request: httpx.Request) -> httpx.Response:
-            await asyncio.sleep(60 if request.method == "PUT" else 0)
-            if 40 < now() < 42:
+            if request.method == "PUT":
+                tries.append(now())
+                await asyncio.sleep(3600)
+            if 40 < now() - tries[-1] < 42:
                 raise httpx.ConnectError("")
             return ok(request)
 
         async def call() -> None:
-            await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            with self.assertRaises(OutcomeUnknown):
+                await AsyncClient(URLS[0], "t", transport=httpx.MockTransport(answer)).request("PUT", "/v1/geozones/s")
+            self.assertEqual((len(tries), round(now())), (2, 92))
 
         simulate(call())
 

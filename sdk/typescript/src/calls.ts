@@ -13,6 +13,8 @@ const postsThatRead = ["/v1/query", "/v1/check", "/v1/route", "/v1/history"];
 const basisLifeMs = 5000;
 export const firstPauseMs = 25;
 const longestPauseMs = 2000;
+// A try's time starts afresh with each so many bytes of its answer, or a full page would never cross a thin link.
+const stepBytes = 64 << 10;
 
 export const worthRepeating = (status: number) => status === 429 || status >= 500;
 
@@ -83,6 +85,17 @@ class Basis {
     if (refused || BigInt(given) > this.get()) [this.#value, this.#heard] = [BigInt(given), performance.now()];
     return true;
   }
+}
+
+/** Reads an answer's body, and calls `onStep` for each stepBytes of it. */
+async function readText({ body }: Response, onStep: () => void): Promise<string> {
+  const reader = (body as ReadableStream<Uint8Array> | null)?.getReader(), decoder = new TextDecoder();
+  let text = "", sinceStep = 0;
+  for (let part; (part = (await reader?.read())?.value); sinceStep %= stepBytes) {
+    text += decoder.decode(part, { stream: true });
+    if ((sinceStep += part.length) >= stepBytes) onStep();
+  }
+  return text + decoder.decode();
 }
 
 /** Returns an ApiError only if the answer is a node's. A proxy's says nothing of what a node did. */
@@ -199,8 +212,8 @@ export class Caller {
     node.calls++;
     try {
       // A slow node may take seconds to say that it needs a basis, so the time then starts afresh, once.
-      const timed = <T>(work: Promise<T>) => this.nodes.within(attemptMs, connection, node, work, isLasting(tries.call));
-      return (await timed(this.#askOnce(tries, node, connection))) ?? (await timed(this.#ask(tries, node, connection)));
+      const timed = <T>(work: (renew: () => void) => Promise<T>) => this.nodes.within(attemptMs, connection, node, work, isLasting(tries.call));
+      return (await timed((renew) => this.#askOnce(tries, node, connection, renew))) ?? (await timed((renew) => this.#ask(tries, node, connection, renew)));
     } finally {
       node.calls--;
       untie();
@@ -208,20 +221,24 @@ export class Caller {
   }
 
   /** Asks one node, and again for as long as it needs a newer basis. */
-  async #ask(tries: Tries, node: Node, connection: AbortController): Promise<Answer> {
+  async #ask(tries: Tries, node: Node, connection: AbortController, renew: () => void): Promise<Answer> {
     for (;;) {
-      const answer = await this.#askOnce(tries, node, connection);
+      const answer = await this.#askOnce(tries, node, connection, renew);
       if (answer) return answer;
     }
   }
 
   /** Gives nothing if the node has given a newer basis to ask with. */
-  async #askOnce({ call, writes, headers, body }: Tries, node: Node, connection: AbortController): Promise<Answer | undefined> {
+  async #askOnce({ call, writes, headers, body }: Tries, node: Node, connection: AbortController, renew: () => void): Promise<Answer | undefined> {
     const url = new URL(node.url + call.path), basis = this.#basis.get();
     for (const [name, value] of Object.entries(call.params ?? {})) url.searchParams.set(name, value);
     if (writes) headers.set("Airpact-Basis", String(basis));
     const response = await this.fetch(url, { method: call.method, headers, body, signal: connection.signal, redirect: "manual" });
-    const text = call.streams && response.ok ? "" : await response.text();
+    const onStep = () => {
+      node.heard = performance.now();
+      renew();
+    };
+    const text = call.streams && response.ok ? "" : await readText(response, onStep);
     node.note(response);
     return this.#basis.learn(response, basis) && response.status === needsBasis ? undefined : { response, text, node, connection };
   }

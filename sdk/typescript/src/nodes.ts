@@ -76,27 +76,29 @@ export class Nodes {
 
   /**
    * Awaits work on a connection. It aborts the connection after so long, or once `watched` is frozen.
-   * Lasting work has that long from the last sign of life of `watched`.
+   * Lasting work has that long from the last sign of life of `watched`. The work is given what starts that time afresh.
    */
-  async within<T>(ms: number, connection: AbortController, watched: Node | undefined, work: Promise<T>, lasting = false): Promise<T> {
+  async within<T>(ms: number, connection: AbortController, watched: Node | undefined, work: (renew: () => void) => Promise<T>, lasting = false): Promise<T> {
     const done = new AbortController();
     const setLimit = () => setTimeout(() => connection.abort(new Error(`no answer came in ${ms} ms`)), ms);
     let limit = setLimit();
+    const renew = () => {
+      clearTimeout(limit);
+      if (!done.signal.aborted) limit = setLimit();
+    };
     const prolong = async (node: Node) => {
       // After a failed probe the work's connection may be dead, even if the node comes back.
       // So later ones only show whether another try is worth making.
       let unbroken = true;
       while (await sleep(ms / 8, done.signal)) {
         if (!(await this.#probe(node, done.signal))) unbroken = false;
-        if (!unbroken) continue;
-        clearTimeout(limit);
-        if (!done.signal.aborted) limit = setLimit();
+        if (unbroken) renew();
       }
     };
     if (watched && lasting) void prolong(watched);
     if (watched && this.#all.length > 1) void this.#leaveIfFrozen(watched, connection, done.signal);
     try {
-      return await work;
+      return await work(renew);
     } finally {
       clearTimeout(limit);
       done.abort();

@@ -31,7 +31,7 @@ export async function* events(caller: Caller, params: Record<string, string>, si
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader(), untie = tie(signal, connection);
     try {
       while (reader) {
-        const read = await caller.nodes.within(silenceMs, connection, urgent ? node : undefined, reader.read()).catch(() => undefined);
+        const read = await caller.nodes.within(silenceMs, connection, urgent ? node : undefined, () => reader.read()).catch(() => undefined);
         if (read?.value === undefined) break;
         parser.feed(read.value);
         for (const event of arrived.splice(0)) {

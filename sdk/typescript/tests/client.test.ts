@@ -53,6 +53,24 @@ await test("fetching a basis takes none of a try's time", async () => {
   await assert.doesNotReject(simulate(new Client("https://a.invalid", "token", { fetch: slowly, retryForMs: 0 }).end("f")));
 });
 
+await test("a full page arrives over a thin link, but a trickle is left", async () => {
+  const read = (bitsASecond: number) => {
+    const link: typeof fetch = (_, init) => {
+      let parts = 0;
+      const pull = async (out: ReadableStreamDefaultController) => {
+        await wait((8000 * 16384) / bitsASecond, init?.signal);
+        out.enqueue(new TextEncoder().encode(++parts > 256 ? "{}" : " ".repeat(16384)));
+        if (parts > 256) out.close();
+      };
+      return Promise.resolve(new Response(new ReadableStream({ pull }, { highWaterMark: 0 })));
+    };
+    return new Client("https://a.invalid", "token", { fetch: link }).request("GET", "/v1/flights");
+  };
+  await simulate(read(4_000_000), 50);
+  await simulate(read(100_000), 50);
+  await simulate(assert.rejects(read(50_000), Unreachable), 50);
+});
+
 await test("a frozen node is left within a second", async () => {
   for (let afterMs = 0; afterMs < 2000; afterMs += 70) {
     const { sky } = freezing(afterMs, 30, 4000), end = () => sky.end("f");
@@ -221,7 +239,8 @@ await test("an import that is cut late is repeated", async () => {
     if (Math.abs(Date.now() - began - 41_000) < 1000) throw new TypeError("fetch failed");
     return ok();
   };
-  assert.ok((await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50)) >= 40_000);
+  const tookMs = await simulate(new Client("https://a.invalid", "t", { fetch: send }).request("PUT", "/v1/geozones/s"), 50);
+  assert.equal(Math.round(tookMs / 1000), 46);
 });
 
 await test("a refusal is thrown although a later page fails", async () => {

@@ -6,9 +6,10 @@ import math
 import random
 import secrets
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import aclosing
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import httpx
 
@@ -24,6 +25,8 @@ BASIS_LIFE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.025, 2.0
 # More calls than this wait their turn. Thousands at once would time out behind each other, and each be sent again.
 CALLS_AT_ONCE = 32
+# A try's time starts afresh with each so many bytes of its answer, or a full page would never cross a thin link.
+STEP_BYTES = 64 << 10
 
 
 def worth_repeating(status: int) -> bool:
@@ -88,6 +91,24 @@ class _Basis:
         if refused or int(given) > self.get():
             self._value, self._heard = int(given), now()
         return True
+
+
+class _Arriving(httpx.AsyncByteStream):
+    """An answer's body, which calls `on_step` for each STEP_BYTES that are read."""
+
+    def __init__(self, body: httpx.AsyncByteStream, on_step: Callable[[], None]) -> None:
+        self._body, self._on_step = body, on_step
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        since_step = 0
+        async for part in self._body:
+            steps, since_step = divmod(since_step + len(part), STEP_BYTES)
+            if steps:
+                self._on_step()
+            yield part
+
+    async def aclose(self) -> None:
+        await self._body.aclose()
 
 
 class _NotANode(Exception):
@@ -189,17 +210,17 @@ class Caller:
         """Asks one node, and again for as long as it needs a newer basis. That starts its time afresh, once."""
         node.calls += 1
         try:
-            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting):
-                if answer := await self._ask(tries, node):
+            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting) as renew:
+                if answer := await self._ask(tries, node, renew):
                     return answer
-            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting):
+            async with self.nodes.patience(node, ATTEMPT_S, tries.call.is_lasting) as renew:
                 while True:
-                    if answer := await self._ask(tries, node):
+                    if answer := await self._ask(tries, node, renew):
                         return answer
         finally:
             node.calls -= 1
 
-    async def _ask(self, tries: _Tries, node: Node) -> httpx.Response | None:
+    async def _ask(self, tries: _Tries, node: Node, renew: Callable[[], None]) -> httpx.Response | None:
         """Returns None if the node has given a newer basis to ask with."""
         call = tries.call
         tries.headers["Authorization"] = self._authorization()
@@ -207,9 +228,11 @@ class Caller:
             tries.headers["Airpact-Basis"] = str(self._basis.get())
         url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
         request = self._http.build_request(call.method, url, headers=tries.headers, content=tries.content)
-        answer = await self._http.send(request, stream=call.streams)
-        if not answer.is_success:
-            await answer.aread()
+        answer = await self._http.send(request, stream=True)
+        if not (call.streams and answer.is_success):
+            answer.stream = _Arriving(cast(httpx.AsyncByteStream, answer.stream), renew)
+            async with aclosing(answer):
+                await answer.aread()
         node.note(answer)
         return None if self._basis.learn(answer) and answer.status_code == NEEDS_BASIS else answer
 

@@ -7,7 +7,7 @@ A node may rightly take 5 s to answer, so no timeout can be that short. But a no
 import asyncio
 import math
 import random
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from ipaddress import ip_address
 
@@ -76,11 +76,16 @@ class Nodes:
         )
 
     @asynccontextmanager
-    async def patience(self, node: Node, seconds: float, lasting: bool = False) -> AsyncIterator[None]:
-        """Raises TimeoutError after so long, or once the node is frozen.
+    async def patience(self, node: Node, seconds: float, lasting: bool = False) -> AsyncIterator[Callable[[], None]]:
+        """Raises TimeoutError after so long, or once the node is frozen. It gives what starts that time afresh.
 
         Lasting work has that long from the node's last sign of life.
         """
+
+        def renew() -> None:
+            node.heard = now()
+            if not limit.expired():
+                limit.reschedule(now() + seconds)
 
         async def watch() -> None:
             await asyncio.sleep(QUIET_S)
@@ -95,15 +100,15 @@ class Nodes:
             while True:
                 await asyncio.sleep(seconds / 8)
                 unbroken = await self._probe(node) and unbroken
-                if unbroken and not limit.expired():
-                    limit.reschedule(now() + seconds)
+                if unbroken:
+                    renew()
 
         async with asyncio.timeout(seconds) as limit:
             tasks = [asyncio.create_task(watch())] if len(self.all) > 1 else []
             if lasting:
                 tasks.append(asyncio.create_task(prolong()))
             try:
-                yield
+                yield renew
             finally:
                 for task in tasks:
                     task.cancel()

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // thinLink brings a page of 4 MiB at so many bits a second.
@@ -33,7 +32,7 @@ func (l thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
 }
 
-func TestKnownIssueAFullPageNeverArrivesOverAThinLink(t *testing.T) {
+func TestAFullPageArrivesOverAThinLinkButATrickleIsLeft(t *testing.T) {
 	read := func(link thinLink) (failure error) {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := client.New(client.Config{URLs: []string{"https://far.invalid"}, Transport: link})
@@ -44,5 +43,7 @@ func TestKnownIssueAFullPageNeverArrivesOverAThinLink(t *testing.T) {
 		return failure
 	}
 	require.NoError(t, read(8_000_000))
-	known.Issue(t, read(4_000_000) == nil, "every try was given up while its answer was still arriving")
+	require.NoError(t, read(4_000_000))
+	require.NoError(t, read(100_000))
+	require.ErrorIs(t, read(50_000), context.DeadlineExceeded)
 }
