@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"time"
 
@@ -190,8 +191,11 @@ func isLoginRefused(err error) bool {
 		return !worthRepeating(answer.Response.StatusCode)
 	}
 	_, unreachable := errors.AsType[net.Error](err)
-	return errors.Is(err, errNoLogin) && !unreachable
+	return errors.Is(err, errNoLogin) && !unreachable && !failedFetch.MatchString(err.Error())
 }
+
+// failedFetch finds a failed request in an error that keeps only its text, as those of package oauth2/jwt do.
+var failedFetch = regexp.MustCompile(`oauth2: cannot fetch token|(Get|Post) "https?://`)
 
 func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)

@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
 	"errors"
 	"io"
 	"math"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/jwt"
 
 	"github.com/airpact/airpact/client"
 )
@@ -75,11 +79,23 @@ func TestAHungRenewalHoldsNoCallPastItsDeadline(t *testing.T) {
 	})
 }
 
+// serviceAccountsOutage returns what package oauth2/jwt says while its issuer is down. That wraps no cause.
+func serviceAccountsOutage(t *testing.T) error {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	down := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, io.EOF }}
+	ctx := context.WithValue(t.Context(), oauth2.HTTPClient, &http.Client{Transport: down})
+	account := jwt.Config{PrivateKey: x509.MarshalPKCS1PrivateKey(key), TokenURL: "https://issuer.invalid"}
+	_, err = account.TokenSource(ctx).Token()
+	require.ErrorContains(t, err, "EOF")
+	return err
+}
+
 func TestAStreamOutwaitsItsIssuerButNotADeadLogin(t *testing.T) {
 	answered := func(status int) error { return &oauth2.RetrieveError{Response: &http.Response{StatusCode: status}} }
 	for failure, isDead := range map[error]bool{
 		answered(http.StatusBadRequest): true, errors.New("there is no refresh token"): true,
-		answered(http.StatusServiceUnavailable): false, &net.OpError{Op: "dial", Err: io.EOF}: false,
+		answered(http.StatusServiceUnavailable): false, &net.OpError{Op: "dial", Err: io.EOF}: false, serviceAccountsOutage(t): false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
