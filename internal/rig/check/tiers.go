@@ -101,12 +101,22 @@ func (j *judge) forked(s span) bool { return slices.ContainsFunc(j.forks, s.meet
 // judgeUndone checks that only what a liar can have undone is called so, and that a flight that nobody closed says why it is gone.
 func (w *worker) judgeUndone(f *flight, c *call) {
 	closed := slices.ContainsFunc(f.calls, func(o *call) bool { return o.closes() && o.Sent <= c.Done })
+	vanished := c.Got.State == stateCancelled && !closed
+	lostAlarm := c.Got.Undone && !vanished && w.mayHaveLostAlarm(f, c.Done)
 	switch {
-	case c.Got.Undone && !f.mayBeUndone(c.Done):
+	case c.Got.Undone && !f.mayBeUndone(c.Done) && !lostAlarm:
 		w.broke(Assurance, "%v says that an answer was undone, but all were final, of %v", c, f.later(c.Done))
-	case c.Got.State == stateCancelled && !closed && !c.Got.Undone:
+	case vanished && !c.Got.Undone:
 		w.broke(Assurance, "%v does not say why it is cancelled, of %v", c, f.later(c.Done))
 	}
+}
+
+// mayHaveLostAlarm is whether a report may have been told, during a fork, that a flight was off nominal. A read then
+// shows the flag, although every write was certified.
+func (j *judge) mayHaveLostAlarm(f *flight, by int64) bool {
+	return slices.ContainsFunc(f.reports, func(r *report) bool {
+		return !r.Nominal && r.Sent <= by && j.forked(span{r.Sent, r.Done})
+	})
 }
 
 // certifier names the node whose answer at that time called a token certified. Another may learn of it later.

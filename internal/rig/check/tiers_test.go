@@ -14,6 +14,8 @@ var undone = a.with(func(t *trip) {
 	t.state, t.more = stateCancelled, object{"assurance": majority, "flags": []object{{"reason": "undone", "reservation": "r-a"}}}
 })
 
+var flaggedUndone = object{"assurance": certified, "flags": []object{{"reason": "undone", "reservation": "r-hovering"}}}
+
 // undo files a flight beside a liar, and ends the lie.
 func (s *script) undo(tier string) {
 	s.options.Lying = outage("c")
@@ -150,6 +152,18 @@ var tierFaults = []fault{
 	{"a certified flight is undone", Assurance, func(s *script) {
 		s.undo(pick(s, majority, certified))
 		s.get(undone, ok)
+	}},
+	{"a flight is flagged, though no report in the fork found it off nominal", Assurance, func(s *script) {
+		s.launch(hovering.assured(certified))
+		s.fork(func() { s.report(pick(s, 3.0, 0), pick(s, outside, inside), nil) })
+		s.get(hovering.with(func(t *trip) { t.token, t.state, t.more = "hovering-active", stateActivated, flaggedUndone }), ok)
+	}},
+	{"a certified flight is gone, though only a report of it can have been undone", Assurance, func(s *script) {
+		s.launch(hovering.assured(certified))
+		s.fork(func() { s.report(3, outside, nil) })
+		s.get(hovering.with(func(t *trip) {
+			t.token, t.state, t.more = "hovering-active", pick(s, stateActivated, stateCancelled), flaggedUndone
+		}), ok)
 	}},
 	{"a filing with no outcome is undone, though it was fenced before the lie", Assurance, func(s *script) {
 		s.put(a, "", http.StatusGatewayTimeout)
