@@ -8,8 +8,10 @@
 
 **Fix.** Any other key names its call, together with its operator, path, query, `If-Match` and body. It has no basis, so it gets no 425. A node that remembers the name gives the first answer. Reports are left out, since two that read alike are both meant.
 
-**What is left.** A node remembers a call to the index for at least a minute, and none from before its snapshot. It then takes the repeat for a new call. [A random key cannot do better](idempotency-key.md#a-random-key-cannot) unless it is kept for ever. Noting each key's first arrival in the book would lengthen the minute. It was not built: every write through such a gateway, and every cancellation, would wait for one more write of the book.
+A node remembers a call to the index for at least a minute, and none from before its snapshot. At first it then took the repeat for a new call. Now a command that could apply twice first leaves a stamp in the book, with its place in the log. The stamp stands for `Airpact-Repeats`, so a node that has forgotten that far answers 504. A refusal clears it, since a refused request is judged afresh. The stamps share the shelves of the book's own named calls, so they need no new format or sweeper, and no caller can fill a disk with them.
 
-**Cost.** One hash of the body. A program that sends one constant key, and the same request twice on purpose, gets the first answer.
+**What is left.** Each of 16,384 shelves keeps eight stamps, and a write goes ahead with none if the book has not answered in a second. A repeat with no stamp is a new call. [A random key cannot do better](idempotency-key.md#a-random-key-cannot) unless it is kept for ever.
 
-**Test.** `api.TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid` goes through every route that writes. `TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain` shows the rest.
+**Cost.** One hash of the body. A write with such a key that names no version, as most cancellations do, waits for one write of the book. A filing, an activation, a report and an alarm do not. A program that sends one constant key, and the same request twice on purpose, gets the first answer or 504.
+
+**Test.** `api.TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid` goes through every route that writes. `TestAForgottenCallWithAnOrdinaryKeyDoesNotApplyAgain` and the three after it cover the stamp. `TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain` shows the rest.

@@ -29,6 +29,7 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 		return nil, err
 	}
 	var command index.Command
+	first := firstTry{p: p}
 	v, proposed, err := attempts.Write[index.Verdict]{
 		Class: class, Rare: rare,
 		Recall: func() *index.Verdict {
@@ -40,6 +41,9 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
 			var err error
 			command, err = build(basis, last)
+			if err == nil {
+				err = first.date(ctx, command)
+			}
 			if err == nil {
 				err = p.nameCall(ctx, command)
 			}
@@ -58,6 +62,9 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 			return attempts.Ruling{Again: again(v), Outcome: v.Outcome, Seq: v.Seq, Work: v.Work}
 		},
 	}.Decide(ctx, p.proposer)
+	if err == nil {
+		first.settle(ctx, v)
+	}
 	switch {
 	case err != nil && proposed:
 		return nil, afterProposal(err)

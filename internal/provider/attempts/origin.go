@@ -112,6 +112,13 @@ func Qualify(ctx context.Context, more string) {
 	}
 }
 
+// Date gives a request that states no basis the Repeats that its provider has found for it.
+func Date(ctx context.Context, repeats uint64) {
+	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
+		o.Repeats = repeats
+	}
+}
+
 // Beside returns the context for one of several writes that a request carries. Each is as old as the request.
 func Beside(ctx context.Context) context.Context {
 	if o, ok := ctx.Value(originKey{}).(*Origin); ok {

@@ -1,0 +1,91 @@
+package provider
+
+// This file dates the first try of a call whose key says nothing of its age.
+//
+// A change with an ordinary Idempotency-Key loses its answer, and a colleague changes the flight again. The repeat comes to
+// a node that has forgotten the verdict, and would pass for a new call. So the first try leaves a stamp in the book. By
+// that, a repeat is as old as one that states its first basis, and a node that cannot tell what became of it says so.
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// firstTry is the stamp of one request's call.
+type firstTry struct {
+	p *Provider
+	// name is the stamp's, or 0 if the request has not been dated by one.
+	name uint64
+}
+
+// date comes before a command is named. It gives an undated request the Repeats of its call's first try.
+func (f *firstTry) date(ctx context.Context, command index.Command) error {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats != attempts.Undated || !needsStamp(command) {
+		return nil
+	}
+	f.name = f.p.secret.CallName("first\x00" + call)
+	first := f.p.index.Seq()
+	f.update(ctx, func(stamped uint64) uint64 {
+		if stamped != 0 {
+			first = min(first, stamped)
+		}
+		return first
+	})
+	attempts.Date(ctx, first)
+	if _, imports := command.(*index.Switch); imports { // The import asked this before it had a date.
+		_, err := f.p.Earlier(ctx)
+		return err
+	}
+	return nil
+}
+
+func needsStamp(command index.Command) bool {
+	switch c := command.(type) {
+	case *index.Stray: // An alarm frees no sky, and must not wait.
+		return false
+	case *index.Switch:
+		return !c.Abandons
+	}
+	return index.Name(command) != nil
+}
+
+// settle clears the stamp of a call that has been refused, since its next try is to be judged afresh.
+func (f *firstTry) settle(ctx context.Context, v *index.Verdict) {
+	mayBeDone := v.Outcome.OK() || v.Outcome == index.NotFound || v.Outcome == index.NeedsToken // A restriction may have stood already.
+	if f.name != 0 && !mayBeDone {
+		f.update(ctx, func(uint64) uint64 { return 0 })
+		attempts.Date(ctx, attempts.Undated) // Any further command of the request needs a new stamp.
+	}
+}
+
+// update changes the stamp's basis, which is 0 for none. It can do without the book, since a cancellation must.
+func (f *firstTry) update(ctx context.Context, next func(stamped uint64) uint64) {
+	admission.Of(ctx).Rest()
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
+	defer cancel()
+	key := records.ShelfOfCall(f.name)
+	for f.p.Access.BookIsOpen() {
+		seen, _, err := f.p.book.Get(key)
+		shelf, damage := records.DecodeShelf(seen, math.MaxUint64)
+		if err != nil || damage != nil {
+			return
+		}
+		was, known := shelf.Get(f.name)
+		if !known {
+			was.Basis = 0
+		}
+		stamp := records.Stamp{Name: f.name, Basis: next(was.Basis)}
+		txn := book.Txn{Urgent: true, Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{{Key: key, Value: shelf.With(stamp)}}}
+		if stamp == was || !errors.Is(f.p.book.Do(ctx, txn), book.ErrCondition) {
+			return
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+// repeatLate sends a change with an ordinary key, and repeats it after a colleague's, once the node has forgotten its verdict.
+// If blocked is set, the first try is refused. It returns the repeat's status, and whether the colleague's change stands.
+func repeatLate(t *testing.T, blocked bool, meanwhile func(*testing.T, *book.Book)) (status int, stands bool) {
+	synctest.Test(t, func(t *testing.T) {
+		n, do := directAt(t, providertest.New(t, providertest.Options{}))
+		const path = "/v1/flights/f"
+		require.Equal(t, 201, do("PUT", path, http.Header{}, fromNow(0)).Code)
+		keyed, change, first := http.Header{"If-Match": {"*"}, client.KeyHeader: {"8e03978e-40d5-43e8-bc93-6894a57f9324"}}, fromNow(1), 200
+		if blocked {
+			require.Equal(t, 201, do("PUT", "/v1/flights/obstacle", http.Header{}, change).Code)
+			first = 409
+		}
+		require.Equal(t, first, do("PUT", path, keyed, change).Code)
+		do("DELETE", "/v1/flights/obstacle", http.Header{}, nil)
+		colleagues := do("PUT", path, http.Header{"If-Match": {"*"}}, fromNow(2)).Header().Get("ETag")
+		require.NotEmpty(t, colleagues)
+		forgetCalls(t, func(path string, header http.Header) int { return do("DELETE", path, header, nil).Code })
+		meanwhile(t, n.Book)
+		status = do("PUT", path, keyed, change).Code
+		inForce := do("GET", path, http.Header{}, nil).Header().Get("ETag")
+		require.NotEmpty(t, inForce)
+		stands = inForce == colleagues
+	})
+	return status, stands
+}
+
+func forgetCalls(t *testing.T, cancel func(path string, header http.Header) int) {
+	for range 2 {
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, 404, cancel("/v1/flights/other", http.Header{client.KeyHeader: {uuid.NewString()}}))
+	}
+}
+
+func TestAForgottenCallWithAnOrdinaryKeyDoesNotApplyAgain(t *testing.T) {
+	status, stands := repeatLate(t, false, func(*testing.T, *book.Book) {})
+	require.Equal(t, 504, status)
+	require.True(t, stands)
+}
+
+func TestARefusedCallWithAnOrdinaryKeyIsJudgedAfreshHoweverLate(t *testing.T) {
+	status, _ := repeatLate(t, true, func(*testing.T, *book.Book) {})
+	require.Equal(t, 200, status)
+}
+
+func TestAForgottenCancellationWithAnOrdinaryKeyCancelsNoLaterFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		cancel := func(path string, header http.Header) int { return do("DELETE", path, header, nil).Code }
+		keyed := http.Header{client.KeyHeader: {"order-17"}}
+		require.Equal(t, 201, do("PUT", "/v1/flights/earlier", http.Header{}, fromNow(1)).Code)
+		require.Equal(t, 200, cancel("/v1/flights/earlier", keyed))
+		require.Equal(t, 404, cancel("/v1/flights/later", keyed))
+		require.Equal(t, 201, do("PUT", "/v1/flights/later", http.Header{}, fromNow(0)).Code)
+		forgetCalls(t, cancel)
+		require.Equal(t, 200, cancel("/v1/flights/earlier", keyed))
+		require.Equal(t, 504, cancel("/v1/flights/later", keyed))
+		require.Contains(t, do("GET", "/v1/flights/later", http.Header{}, nil).Body.String(), `"state":"accepted"`)
+	})
+}
+
+func TestAForgottenImportWithAnOrdinaryKeyBringsBackNoLiftedZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, do := directAt(t, providertest.New(t, providertest.Options{}))
+		const path = "/v1/geozones/land"
+		bearer, file := []string{"Bearer " + n.Credentials.Provider}, json.RawMessage(zonesOver(0))
+		keyed := http.Header{"Authorization": bearer, client.KeyHeader: {"edition-3"}}
+		var done client.Imported
+		require.NoError(t, json.Unmarshal(do("PUT", path, keyed, file).Body.Bytes(), &done))
+		require.Equal(t, 200, do("DELETE", path, http.Header{"Authorization": bearer, "If-Match": {done.Edition}}, nil).Code)
+		forgetCalls(t, func(path string, header http.Header) int { return do("DELETE", path, header, nil).Code })
+		require.Equal(t, 504, do("PUT", path, keyed, file).Code)
+	})
+}
