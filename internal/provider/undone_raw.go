@@ -212,7 +212,7 @@ func decodeAnswer(value []byte) (answerNote, error) {
 
 func (r RawAnswers) put(ctx context.Context, note answerNote) error {
 	value, _ := json.Marshal(note) // It cannot fail.
-	if note.Terms { // Terms never expire, so nor does their one note.
+	if note.Terms {                // Terms never expire, so nor does their one note.
 		return r.replace(ctx, note, book.Txn{Puts: []book.Put{{Key: records.NoteKey(note.noteName()), Value: value}}})
 	}
 	return r.replace(ctx, note, book.Txn{Puts: records.Note(note.noteName(), value, r.h.p.index.Present())})
