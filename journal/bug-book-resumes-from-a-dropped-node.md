@@ -1,16 +1,22 @@
-# A book that loses both holders resumes in silence
+# A book that lost both holders resumed in silence
 
-**Found by.** Independent testing. 89deb96 does the same. It is still open.
+**Found by.** Independent testing. 89deb96 does the same.
 
-**How it showed.** One node was down, and no longer a holder. A credential was revoked. Both holders then lost their machines, and started from earlier copies of their folders. The book resumed from the third node with no wait or alarm, and the revoked credential filed a flight. The loss is beyond the fault budget. The silence is the bug.
+**How it showed.** One node was down, and no longer a holder. A credential was revoked. Both holders then lost their machines, and started from earlier copies of their folders. The book resumed from the third node with no wait or alarm, and the revoked credential filed a flight. The loss is beyond the fault budget. The silence was the bug.
 
-**Cause.** Once every node has answered a recovery, the longest log stands. The pool is asked who the holders were only if some node is silent.
+**Cause.** Once every node had answered a recovery, the longest log stood. The pool was asked who the holders were only if some node was silent.
 
-**Attempts.**
+**Fix.** If two nodes lack entries, a recovery asks the pool, and ends only if a holder is whole. Otherwise status says so, and the book waits for `--accept-loss`. The core asks its owner to note the cut only when that word ends this wait, so the same option, given for the index, locks nobody out. The cut holds back every credential until it is confirmed.
+
+A rebooted seat that lacks an entry which a sibling has committed now counts as lacking too. That catches an old copy with no mark, if it is older than the third node's log. Two copies that are later than that log cannot be caught: the disks and the pool are then those of a run with no further write.
+
+**Failed attempts.**
 
 1. Applying the index's rule, `lacksAnswers`, to books too. The simulated book still resumed.
-2. Having a node that lacks entries ask the pool, and wait unless a named holder has all of its own. The simulated book then waits, and the short simulations of books still pass. But nothing ends that wait. `--accept-loss` would have to reach the other emptied node, and note a cut only when this wait is what it ends, since the same option serves the index. The rule also makes a book whose nodes all answer depend on the pool after one lost disk. It was not kept, since without those parts the book would stop for good.
+2. Having any one node that lacks entries ask the pool. Nothing ended that wait, and a book depended on the pool after one lost disk.
+3. Keeping it in memory that a seat was behind. The seat copied the third node's entries as it waited, so a restart ended the wait. The disk now notes it before it takes them.
+4. Exempting only the node that has the word. The third node still waited for it to count, which it could not before that node led. So a node that has noted the loss no longer says that it lacks entries.
 
-**Meanwhile.** After such a loss, list the credentials, and revoke again those that have come back.
+**Cost.** No format or message changes. A book in which one disk is lost, and a second node reboots while it lags, waits for the pool. Such a lagging node also ignores `--trust-disk` at a further start, until it has caught up. A node of 89deb96 does not wait.
 
-**Test.** `TestKnownIssueABookThatLosesBothHoldersResumesUnasked`.
+**Test.** `TestABookThatLosesBothHoldersWaitsForAnAdministrator`, `TestABookThatLosesTwoDisksResumesFromAWholeHolder`, and on real processes `TestARevocationThatIsLostWithBothHoldersLetsNobodyIn`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
 )
 
@@ -25,6 +26,18 @@ func (r *Replica) mayLose(accepted bool) bool {
 		r.cfg.Logger.Error("cannot note a loss, so it is not accepted", "error", err)
 	}
 	return err == nil
+}
+
+// noteLoss runs under the lock, and reports later that the replica's owner has noted a loss.
+func (u *run) noteLoss(asked bool) {
+	if !asked || u.stopped {
+		return
+	}
+	u.tasks.Go(func() {
+		if u.r.mayLose(true) {
+			u.with((*core.Core).LossNoted)
+		}
+	})
 }
 
 // mayVoteLacking reports whether a disk that lacks entries is trusted all the same. Among trusted nodes it is

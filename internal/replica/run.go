@@ -178,6 +178,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	}
 	u.reads.push(out.Reads...)
 	u.petition(out.Petition)
+	u.noteLoss(out.Loss)
 	for _, a := range out.Alarms {
 		u.r.report(a)
 	}

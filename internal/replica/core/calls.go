@@ -80,5 +80,8 @@ func (c *Core) SetFit(fit bool) { c.election.setFit(fit) }
 // Answered reports what the pool held just after a Petition, or nil if that is unknown.
 func (c *Core) Answered(h *wire.Holding) { c.holders.onAnswer(h) }
 
+// LossNoted reports that a Loss has been noted.
+func (c *Core) LossNoted() { c.holders.onLossNoted() }
+
 // ForgetHolders reports that the pool's answers may have been undone.
 func (c *Core) ForgetHolders() { c.holders.forget() }

@@ -35,7 +35,8 @@ type Config struct {
 	ForfeitedAt uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node, unless its disk is Lacking.
 	TrustDisk bool
-	// AcceptLoss lets the pool resume although this seat is one of a bare majority whose disks are Lacking.
+	// AcceptLoss lets the pool resume although this seat is one of a bare majority whose disks are Lacking,
+	// or a book although its holders all lack entries.
 	AcceptLoss bool
 	// VacateAfter replaces the silence after which a party loses its seat, so that a simulation meets vacancies often. It may be zero.
 	VacateAfter time.Duration

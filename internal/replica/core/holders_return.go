@@ -25,8 +25,13 @@ import (
 type comingBack struct {
 	// unchecked says that this node has its id on the mark's word alone.
 	unchecked bool
-	// lacking is Boot.Lacking, until the node counts again. Two such nodes do not recover from each other.
+	// lacking is Boot.Lacking, or that the node saw itself behind, until it counts again or its loss is accepted.
+	// Two such nodes do not recover from each other.
 	lacking bool
+	// caughtUp says that it has held all that was committed, at some time since it started.
+	caughtUp bool
+	word     lossWord
+	wordAt   time.Duration
 	// era is what the pool held once it had opened one for the present recovery, or nil.
 	era   *wire.Holding
 	eraAt time.Duration
@@ -34,12 +39,15 @@ type comingBack struct {
 
 func (hd *holders) start(boot Boot) {
 	hd.back = comingBack{unchecked: hd.Witnessed && hd.member != 0, lacking: boot.Lacking}
+	if hd.AcceptLoss {
+		hd.back.word = wordGiven
+	}
 	hd.flowedAt = hd.now
 }
 
 func (hd *holders) checkDisk() {
 	b := &hd.back
-	b.lacking = b.lacking && !hd.counts()
+	hd.checkLoss()
 	if b.era != nil && (hd.seating.recovery.after == 0 && hd.member != 0 || hd.election.proof.GetTerm() > b.era.Term) {
 		b.era = nil // The recovery is over, or a later leader may have named other holders.
 	}

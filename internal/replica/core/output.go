@@ -22,6 +22,8 @@ type Output struct {
 	Alarms   []Alarm
 	// Petition, if set, is for the pool's log. Report its end with Answered.
 	Petition *wire.Petition
+	// Loss asks to note that a book goes on without writes that may have been committed. Report with LossNoted.
+	Loss bool
 	// Resume, if set, asks to drop this Core and its machine, and start another with it.
 	Resume *Resume
 	// Undone says that the machine's uncertified states may belong to a lineage that has ended.
@@ -44,6 +46,8 @@ type Write struct {
 	RestartAfter uint64
 	Entries      []*ledger.Entry // they replace any from the same index on
 	Sync         bool
+	// Lacking has the disk note first that it lacks entries, for Boot.Lacking.
+	Lacking bool
 }
 
 // Read asks for entries that have left memory, for a peer that follows this node.

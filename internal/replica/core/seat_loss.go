@@ -5,7 +5,7 @@ package core
 // Three seats of five clear a flight that no mirror has yet, and all three lose their disks. Every node answers
 // their recoveries, and the longest log lacks the flight. That is beyond the budget, but those seats know that
 // their disks lack entries. So no recovery ends while a majority of the seats say so. A seat stops saying so on its
-// administrator's word. A book has holders instead (holders_return.go).
+// administrator's word. A book has holders instead (holders_loss.go).
 //
 // A founder that was cut off from the start has an empty log too. So a founder counts only once the log has a batch of its own.
 
@@ -40,6 +40,9 @@ func (st *seating) idleFounders() (nodes []string) {
 // lacksAnswers says what a recovery waits for if a majority of the seats have lost entries, or returns "".
 // floor is the most that any node holds.
 func (st *seating) lacksAnswers(floor ledger.Point) string {
+	if st.Witnessed && floor.Index > 0 {
+		return st.holders.lacksWrites()
+	}
 	if st.Notary.Trusted || floor.Index == 0 {
 		return ""
 	}

@@ -155,6 +155,11 @@ func (h *Host) write(writes []core.Write) error {
 	var entries []disk.Entry
 	sync := false
 	for i, w := range writes {
+		if w.Lacking {
+			if err := h.store.SetPartial(true); err != nil {
+				return err
+			}
+		}
 		if w.Restart {
 			if err := h.store.Restart(w.RestartAfter); err != nil {
 				return err

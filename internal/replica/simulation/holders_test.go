@@ -315,24 +315,11 @@ func TestKnownIssueALiarAndAnOldDiskBesideAnAbsentNodeLoseABooksWrites(t *testin
 	c.crash(true)
 	w.requireAnswer(a)
 	w.cutPower()
+	w.run(time.Second) // The leader's last messages would show both that they are behind.
 	w.witness.holding, w.judge.mayFork, w.judge.beyondBudget = before, true, true
 	b.rebootOn(old)
 	c.start()
 	known.Issue(t, !w.serves(b), "two nodes went on without a write that the third had answered")
-}
-
-func TestKnownIssueABookThatLosesBothHoldersResumesUnasked(t *testing.T) {
-	w, a, b, c := newBook(t)
-	c.crash(true)
-	w.requireHolders(a, b)
-	w.requireAnswer(a)
-	w.cutPower()
-	w.run(time.Second)
-	w.judge.mayFork, w.judge.beyondBudget = true, true
-	a.wipe()
-	b.wipe()
-	w.startAll()
-	known.Issue(t, !w.serves(c), "the book went on from a node that it had dropped, with no administrator's word")
 }
 
 // The leader's machine is slow, so the move is committed a while before the leader's seats show it.

@@ -18,6 +18,7 @@ type witness struct {
 	cutOff    map[*node]bool
 	lateBy    time.Duration // added to the way there
 	petitions int
+	losses    int    // those that nodes have noted
 	committed uint64 // the last entry that any node has committed
 }
 
@@ -48,6 +49,13 @@ func (n *node) petition(p *wire.Petition) {
 			land()
 			answer(30*time.Millisecond, w.witness.holding)
 		})
+	}
+}
+
+func (n *node) noteLoss(asked bool) {
+	if asked {
+		n.w.witness.losses++
+		n.later(time.Millisecond, func() { n.do((*core.Core).LossNoted) })
 	}
 }
 
