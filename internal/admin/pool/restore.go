@@ -88,11 +88,9 @@ func (m *Member) sendBackup(ctx context.Context, c *client.Client, backup io.Rea
 	pool, keys := m.provingKeys()
 	cutShort := false
 	for i := range m.Nodes {
-		for range restoreBases {
-			done, err = c.At(i).Restore(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), access.NewRestoreProof(pool, m.ID, hash.Sum(nil), time.Now(), keys...))
-			if client.StatusOf(err) != http.StatusTooEarly {
-				break
-			}
+		done, err = sendWithProof(ctx, c.At(i), backup, access.NewRestoreProof(pool, m.ID, hash.Sum(nil), time.Now(), keys...))
+		if client.StatusOf(err) == http.StatusUnauthorized { // A node of release 89deb96 knows only the proof that each call about the charter bears.
+			done, err = sendWithProof(ctx, c.At(i), backup, access.NewKeyProof(pool, m.ID, time.Now(), keys...))
 		}
 		if err == nil {
 			return done, nil
@@ -107,4 +105,14 @@ func (m *Member) sendBackup(ctx context.Context, c *client.Client, backup io.Rea
 		err = fmt.Errorf("%w: the restore was cut short, and the book may serve nobody until it has been run again.\nOf the last try alone: %w", client.ErrOutcomeUnknown, err)
 	}
 	return nil, err
+}
+
+func sendWithProof(ctx context.Context, c *client.Client, backup io.ReaderAt, proof string) (done *client.Restored, err error) {
+	for range restoreBases {
+		done, err = c.Restore(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), proof)
+		if client.StatusOf(err) != http.StatusTooEarly {
+			break
+		}
+	}
+	return done, err
 }

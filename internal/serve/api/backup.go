@@ -37,7 +37,7 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 		// The work that follows is not cut off, since that would leave the book closed.
 		switch refusal = c.lease.settle(); {
 		case refusal != nil:
-		case !access.NamesBackup(c.lease.keyProof, hash.Sum(nil)):
+		case !access.AllowsBackup(c.lease.keyProof, hash.Sum(nil)):
 			refusal = invalid("body", "is not the backup that the proof of the key names; nothing was restored")
 		default:
 			refusal = arrived(ctx)
