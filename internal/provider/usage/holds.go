@@ -44,13 +44,17 @@ type holdRecord struct {
 	Bytes    int64    `json:"bytes"`
 	// Flights is set in a standing hold, which has no ID.
 	Flights int64 `json:"flights,omitempty"`
+	// At is no earlier than when it was asked for. It is 0 in a hold of release 89deb96.
+	At int64 `json:"at,omitempty"`
 }
 
 func (r holdRecord) isStanding() bool { return r.Flights > 0 }
 
 func (r holdRecord) share() share { return share{max(r.Flights, 1), r.M2Hours, r.Bytes} }
 
-func (r holdRecord) save(key string, urgent bool) book.Txn {
+// saving returns the transaction that saves a hold, with its date.
+func (m *Meter) saving(key string, r holdRecord, urgent bool) book.Txn {
+	r.At = max(m.proposer.Time(), m.proposer.Now().UnixMicro())
 	value, _ := json.Marshal(r) // It holds only text and numbers.
 	return book.Txn{Puts: []book.Put{{Key: key, Value: value}}, Urgent: urgent}
 }
@@ -234,6 +238,16 @@ func (h *holds) asked(operator string, seq uint64, counts func(key string, held 
 
 func (h *hold) shownBy(seq uint64) bool { return h.releasedAt != 0 && h.releasedAt <= seq }
 
+// hasLapsed reports whether a hold has outlived its filings, by this node's stopwatch or by the earliest time that it can be.
+// The stopwatch alone would give each hold a whole life again at a node that has just started.
+func (h *hold) hasLapsed(earliest int64) bool {
+	life := holdLife
+	if h.isStanding() {
+		life += standingUse
+	}
+	return time.Since(h.arrived) > life || h.At != 0 && earliest-h.At > life.Microseconds()
+}
+
 // isDue reports whether dropHolds should look at every hold now.
 func (h *holds) isDue() bool {
 	const ageInterval = 500 * time.Millisecond
@@ -253,14 +267,10 @@ func (m *Meter) dropHolds() {
 		return
 	}
 	done := h.spentStanding(false)
+	earliest := min(m.proposer.Earliest(), m.proposer.Now().UnixMicro())
 	h.mu.Lock()
-	now := time.Now()
 	for key, held := range h.byKey {
-		life := holdLife
-		if held.isStanding() {
-			life += standingUse
-		}
-		lapsed := now.Sub(held.arrived) > life
+		lapsed := held.hasLapsed(earliest)
 		if lapsed && held.releasedAt == 0 {
 			done = append(done, key)
 		}
@@ -296,7 +306,7 @@ func (m *Meter) releaseHolds(keys ...string) *book.Pending {
 // If the filing may still land by then, its hold is left to lapse.
 func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, priority int, asked share) (release func(), err error) {
 	key := holdPrefix + rand.Text()
-	saved, err := m.book.Submit(holdRecord{Operator: c.Operator, ID: id, M2Hours: asked.m2Hours, Bytes: asked.bytes}.save(key, priority > 0))
+	saved, err := m.book.Submit(m.saving(key, holdRecord{Operator: c.Operator, ID: id, M2Hours: asked.m2Hours, Bytes: asked.bytes}, priority > 0))
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}

@@ -155,7 +155,7 @@ func (m *Meter) renewStanding(c access.Caller) *standingHold {
 	h.standing[c.Operator] = append(own, next)
 	h.mu.Unlock()
 	record := holdRecord{Operator: c.Operator, Flights: size.flights, M2Hours: size.m2Hours, Bytes: size.bytes}
-	if _, err := m.book.Submit(record.save(next.key, true)); err != nil { // An emergency may come to wait for it.
+	if _, err := m.book.Submit(m.saving(next.key, record, true)); err != nil { // An emergency may come to wait for it.
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		next.advance(closed)
