@@ -19,6 +19,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -191,6 +192,18 @@ func (g *Gate) expiryTime() int64 {
 		return max(g.proposer.Latest(), g.clock().UnixMicro())
 	}
 	return g.proposer.Latest()
+}
+
+// TakenFor returns for how much longer a caller's token is sure to be taken, unless it is revoked. That is at most limit.
+func (g *Gate) TakenFor(c Caller, limit time.Duration) time.Duration {
+	if c.until == 0 {
+		return limit
+	}
+	until := c.until
+	if c.grant != nil && c.grant.Issuer != "" {
+		until += issuers.Leeway.Microseconds()
+	}
+	return time.Duration(min(max(0, until-g.expiryTime()), limit.Microseconds())) * time.Microsecond
 }
 
 // expired returns the refusal of a token that was judged by an expiryTime, unless the node could not be sure of that time.

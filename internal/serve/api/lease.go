@@ -54,7 +54,7 @@ func (c *Call) beginLease() (end func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Streams that were opened together are not checked together.
-	l.timer = time.AfterFunc(renewInterval-rand.N(renewInterval), l.tick)
+	l.timer = time.AfterFunc(l.nextCheck(l.caller, renewInterval-rand.N(renewInterval)), l.tick)
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -64,15 +64,22 @@ func (c *Call) beginLease() (end func()) {
 	}
 }
 
+// nextCheck brings a check forward to the moment at which the token runs out. Otherwise
+// a login would get the allowance for its issuer's clock, and then a whole interval more.
+func (l *lease) nextCheck(c provider.Caller, due time.Duration) time.Duration {
+	const leastWait = 50 * time.Millisecond // The pool's time may stand still just short of that moment.
+	return min(due, max(leastWait, l.call.server.provider.Access.TakenFor(c, due)))
+}
+
 func (l *lease) tick() {
 	began := time.Now()
-	_, err := l.check()
+	caller, err := l.check()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case l.ended:
 	case err == nil:
-		l.timer.Reset(renewInterval - time.Since(began))
+		l.timer.Reset(l.nextCheck(caller, renewInterval-time.Since(began)))
 	default:
 		l.lapsed = err
 		l.cancel()
