@@ -24,7 +24,7 @@ const unconfirmedLife = time.Hour
 
 // leftOutPrefixes start the records that mean nothing in another book: its orders for new seals,
 // since a restore replaces every seal. Only earlier releases wrote the last four, for their restores.
-var leftOutPrefixes = []string{resealPrefix, latestOrderPrefix, watchedSealsPrefix, "v1b", "v1d", "v1f", "v1q"}
+var leftOutPrefixes = []string{resealPrefix, latestOrderPrefix, owedOrderKey, watchedSealsPrefix, "v1b", "v1d", "v1f", "v1q"}
 
 // restorer implements backup.Provider.
 type restorer struct {

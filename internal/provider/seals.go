@@ -85,7 +85,12 @@ func (p *Provider) seal(command index.Command) {
 // sealer implements access.Seals.
 type sealer struct{ p *Provider }
 
-func (sealer) Order(operator string) []book.Put { return orderReseal(operator) }
+func (s sealer) Order(operator string) []book.Put {
+	if operator == access.EveryLogin && s.p.book.PoolVersion() < 5 {
+		return []book.Put{{Key: owedOrderKey, Value: []byte(rand.Text())}}
+	}
+	return orderReseal(operator)
+}
 
 func (s sealer) Pending() ([]string, error) { return s.p.pendingReseals() }
 
@@ -119,6 +124,9 @@ func (p *Provider) workOff(ctx context.Context, operator string) error {
 
 func (p *Provider) finishOrder(ctx context.Context, operator string) error {
 	err := p.workOff(ctx, operator)
+	if err == nil && operator == access.EveryLogin {
+		return p.finishOwedOrders(ctx)
+	}
 	if err != nil || !strings.HasPrefix(operator, access.LostCredential) {
 		return err
 	}
@@ -144,6 +152,9 @@ func (p *Provider) resealer() dutyStep {
 	var last string
 	review := p.sealReviewer()
 	return func(ctx context.Context) (more bool, err error) {
+		if err := p.giveOwedOrders(ctx); err != nil {
+			return false, err
+		}
 		operators, err := p.pendingReseals()
 		if err != nil {
 			return false, err

@@ -63,7 +63,7 @@ func (g *Gate) saveLogins(ctx context.Context, next client.Logins) error {
 			return fail.Unavailable(fail.TheBook, err)
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(loginsKey, record))
-		if narrows(was, next) && g.book.PoolVersion() >= 5 {
+		if narrows(was, next) {
 			txn.Puts = append(txn.Puts, g.seals.Order(EveryLogin)...)
 		}
 		return nil

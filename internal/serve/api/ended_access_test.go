@@ -24,6 +24,7 @@ import (
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
@@ -183,11 +184,13 @@ func TestLoginsThatShutNobodyOutEndNothing(t *testing.T) {
 
 func TestEndingLoginsLeavesTheBuiltInOperatorsAlone(t *testing.T) {
 	t.Parallel()
-	s := newStay(t, versions.Newest)
-	s.token = withBuiltIn(s)
-	left := s.leaveBehind()
-	s.setLogins(func(l *client.Logins) { *l = client.Logins{} })
-	s.requireWorking(left, true)
+	for _, version := range []versions.Pool{4, versions.Newest} {
+		s := newStay(t, version)
+		s.token = withBuiltIn(s)
+		left := s.leaveBehind()
+		s.setLogins(func(l *client.Logins) { *l = client.Logins{} })
+		s.requireWorking(left, true)
+	}
 }
 
 func TestALoginsWebhookFromBeforeTheGateStopsThereUntilItIsPutAgain(t *testing.T) {
@@ -196,13 +199,29 @@ func TestALoginsWebhookFromBeforeTheGateStopsThereUntilItIsPutAgain(t *testing.T
 	s.token = withLogin(s)
 	left := s.leaveBehind()
 	s.setLogins(func(l *client.Logins) { l.Roles = l.Roles[:1] })
-	require.True(t, left["a webhook"]() && left["a pass"](), "version 4 ends neither")
+	require.True(t, left["a webhook"](), "version 4 notes no role")
 	require.NoError(t, s.Book.PassGate(t.Context(), 5))
 	require.False(t, left["a webhook"]())
 	s.setLogins(func(l *client.Logins) { l.Roles = l.Roles[1:] })
 	require.False(t, left["a webhook"]() || left["a pass"]())
 	require.NoError(t, putWebhook(t.Context(), s.owner.WithToken(s.token)))
 	require.True(t, left["a webhook"]())
+}
+
+func TestALoginThatIsShutOutBeforeTheGateLosesItsPasses(t *testing.T) {
+	t.Parallel()
+	for _, requestDies := range []bool{false, true} {
+		s := newStay(t, 4)
+		s.token = withLogin(s)
+		left := s.leaveBehind()
+		if requestDies { // It has made only its first write.
+			require.NoError(t, s.Book.Do(t.Context(), book.Txn{Puts: []book.Put{{Key: "v1l", Value: []byte("nonce")}}}))
+			require.Eventually(t, func() bool { return !left["a pass"]() }, time.Minute, 10*time.Millisecond)
+		} else {
+			s.setLogins(func(l *client.Logins) { l.Roles = l.Roles[:1] })
+		}
+		require.False(t, left["a pass"]() || left["an end secret"]())
+	}
 }
 
 func TestEachUserOfALoginGetsItsOwnSecretForAWebhook(t *testing.T) {
