@@ -10,4 +10,6 @@
 
 **Cost.** A new pool's books take their settings only once the pool runs. A provider that returns under its old id with new folders must run `restore --no-backup`.
 
-**Test.** `TestAFirstBookIsClosedIfThePoolShowsThatThereWasAnother`.
+A first form waited for the pool even if the local index already showed a flight. Only the lack of one needs a fresh index.
+
+**Test.** `TestAFirstBookIsClosedIfThePoolShowsThatThereWasAnother`. Tests that went on using a lost book now cut one short instead, since a lost book is closed.

@@ -22,12 +22,10 @@ func (w world) backUpAround(n *node, meanwhile func()) []byte {
 	return <-backup
 }
 
-// loseSharedBook is loseBook for two nodes, which must agree on their settings again. That needs the pool, so any cut ends once the book is gone.
+// loseSharedBook is loseBook for two nodes, which must agree on their settings again.
 func (w world) loseSharedBook(a, b *node) {
 	w.wait(5 * time.Second)
 	require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
-	a.IndexLog.Cut(false)
-	b.IndexLog.Cut(false)
 	_ = b.CheckSettings(w.ctx()) // It has no seconder yet.
 	require.NoError(w, a.CheckSettings(w.ctx()))
 	require.NoError(w, b.CheckSettings(w.ctx()))
@@ -68,6 +66,8 @@ func (w world) worksAfterTwoRevocationsAndARestore(backUp func(n *node, revocati
 	})
 	b.IndexLog.Cut(true)
 	w.loseSharedBook(a, b)
+	a.IndexLog.Cut(false)
+	b.IndexLog.Cut(false)
 	w.restore(a, backup)
 	w.wait(5 * time.Second)
 	_, err := w.Node("bravo-1").EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)

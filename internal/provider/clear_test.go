@@ -301,7 +301,13 @@ func TestRawCommits(t *testing.T) {
 		w.fails(404, errorOf(b.Remove(w.ctx(), admin, index.ID{2}, "")))
 		w.fails(404, errorOf(b.Reservation(w.ctx(), id)))
 
-		// The id can be used again, and removing it does not need the book.
+		// The id can be used again once the book has noted that. A new id and a removal do not need the book.
+		b.BookLog.Cut(true)
+		w.fails(503, errorOf2(b.Commit(w.ctx(), admin, id, r)))
+		w.fails(404, errorOf(b.Reservation(w.ctx(), id)))
+		require.NoError(w, errorOf2(b.Commit(w.ctx(), admin, index.ID{0xff}, r)))
+		require.NoError(w, errorOf(b.Remove(w.ctx(), admin, index.ID{0xff}, "")))
+		b.BookLog.Cut(false)
 		_, created, err := b.Commit(w.ctx(), admin, id, r)
 		require.NoError(w, err)
 		require.True(w, created)

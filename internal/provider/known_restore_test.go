@@ -52,7 +52,7 @@ func TestKnownIssueABookInUseCannotGetLostDetailsFromABackup(t *testing.T) {
 		a := w.Node("alpha-1")
 		w.file(a, operator, "f", w.request(inAlpha))
 		saved := w.backUp(a)
-		w.loseBook(a, "")
+		w.cutBook(a)
 		require.NoError(w, a.Backups.Use(w.ctx()))
 		w.file(a, operator, "since", w.request(inCharlie))
 		if _, err := w.tryRestore(a, saved); err != nil {

@@ -58,6 +58,10 @@ func TestAnEarlierRemovalDoesNotAnswerForAnIDThatWasReusedWhileTheBookWasDown(t 
 			require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
 			w.wait(2 * time.Second)
 			require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")), "a repeat")
+			cut(true)
+			w.fails(503, errorOf2(a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, 0.02)})))
+			cut(false)
+			require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")), "a refused commit is no reuse")
 			a.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate { cut(true); return providertest.Deliver }))
 			commit(0.02)
 			if then == "the node dies" {

@@ -10,9 +10,9 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
-// loseBookAndItsIDs is loseBook for flights that closed so long ago that the index has no word of them.
+// loseBookAndItsIDs is cutBook for flights that closed so long ago that the index has no word of them.
 func (w world) loseBookAndItsIDs(n *node) {
-	w.loseBook(n, "")
+	w.cutBook(n)
 	w.wait(5 * time.Second)
 	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{book.Prefix("f1n")}}))
 }
@@ -26,7 +26,7 @@ func TestTheLossOfABookDoesNotFreeAClosedFlightsID(t *testing.T) {
 		backup := w.backUp(a)
 		w.file(a, operator, "f", tomorrow())
 		w.cancel(a, operator, "f")
-		w.loseBook(a, "")
+		w.cutBook(a)
 		w.refused(410, a, operator, "f", tomorrow())
 		w.restore(a, backup)
 		w.refused(410, a, operator, "f", tomorrow())
@@ -114,7 +114,7 @@ func TestAForgottenFlightsStepsGoWithItsID(t *testing.T) {
 		a := w.Node("alpha-1")
 		w.file(a, operator, "f", w.request(inAlpha))
 		w.cancel(a, operator, "f")
-		w.loseBook(a, "f1s") // as if the nodes had replayed its steps
+		w.cutBook(a, "f1s") // as if the nodes had replayed its steps
 		w.refused(410, a, operator, "f", w.request(inBravo))
 		w.wait(6 * time.Minute)
 		w.file(a, operator, "f", w.request(inBravo))

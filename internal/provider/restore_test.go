@@ -3,6 +3,7 @@ package provider_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -33,7 +33,19 @@ func (w world) loseBook(n *node, spared string) {
 	}
 	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: lost}))
 	require.NoError(w, n.CheckSettings(w.ctx()))
-	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{backup.First(false)}})) // It stays open.
+}
+
+// cutBook is loseBook for a book that goes on, as after --accept-loss. It keeps only what its first settings wrote.
+func (w world) cutBook(n *node, spared ...string) {
+	w.wait(5 * time.Second)
+	lost := []book.Range{{}}
+	for _, prefix := range slices.Sorted(slices.Values(append(spared, "g1"))) {
+		lost[len(lost)-1].End = prefix
+		lost = append(lost, book.Range{Start: book.Prefix(prefix).End})
+	}
+	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: lost}))
+	require.NoError(w, n.CheckSettings(w.ctx()))
+	require.False(w, n.Backups.Closed())
 }
 
 // foundBook is loseBook as 'airpact charter found-book' leaves it: closed, at a node that has restarted.

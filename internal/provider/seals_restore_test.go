@@ -172,7 +172,7 @@ func TestTwoRevocationsThatCoverOneUnnamedFlightBothFinish(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		w.file(a, operator, "f", w.request(inBravo))
-		w.loseBook(a, "")
+		w.cutBook(a)
 		a.Kill()
 		a.Restart(t)
 		var ids []string

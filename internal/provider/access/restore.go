@@ -66,7 +66,9 @@ func (g *Gate) firstState(ctx context.Context) (state []book.Put, err error) {
 	replaces := g.replacesABook
 	if !replaces {
 		// Copies of the folders from before their first start still found a book, years later. The pool shows that there has been one.
-		err = errors.Join(err, g.logs.Fresh(ctx))
+		if !g.hasFlown() { // Only the lack of a flight needs a fresh index.
+			err = errors.Join(err, g.logs.Fresh(ctx))
+		}
 		replaces = g.hasFlown()
 	}
 	return []book.Put{backup.First(replaces)}, err

@@ -62,7 +62,7 @@ func (s Store) OutdateRemoval(id index.ID, cursor uint64) (_ book.Txn, noted boo
 		return book.Txn{}, false
 	}
 	was.State = index.Ended
-	return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{{Key: key, Value: was.Append(nil)}}}, true
+	return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{{Key: key, Value: was.Append(nil)}}, Urgent: true}, true
 }
 
 // MoveWatermark returns a transaction that fails unless the watermark is still from.
