@@ -13,3 +13,5 @@
 **Cost.** Such a removal needs the option. Nothing changes between replicas.
 
 **Test.** `TestWhichRemovalsAreRefusedWhileProvidersAreDown`, which also has the case of a pool that has forfeited. `TestANodeCatchesUpAfterEveryOtherKeyHasChanged` makes just this removal in its set-up, and now gives the option. Its demands are the same.
+
+**What a test of the fix found.** With one of seven down, two that ran could still be removed at once. The node asked either whether the pool could certify the removal, or whether the rest could certify afterwards. It now asks both. See `TestTwoOfSevenAreNotRemovedWhileAThirdIsDown`.

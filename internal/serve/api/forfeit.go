@@ -30,8 +30,8 @@ func (c *Call) checkTier(ctx context.Context, present, next *charter.Charter) er
 	if before.ForfeitedAt != 0 {
 		return nil
 	}
-	if !needsLeavers(before.Certifiers, present, next) {
-		return checkCertifiers(before, present, next)
+	if err := checkCertifiers(before, present, next); err != nil || !needsLeavers(before.Certifiers, present, next) {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, certifiesWithin)
 	defer cancel()

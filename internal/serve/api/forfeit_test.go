@@ -39,6 +39,27 @@ func TestWhichRemovalsThePoolMustFirstBeAbleToCertify(t *testing.T) {
 	}
 }
 
+// busyLog certifies a new entry between any two looks at it.
+type busyLog struct{ stillLog }
+
+func (l *busyLog) Status() replica.Status {
+	l.status.Commit++
+	l.status.Certified++
+	return l.status
+}
+
+func TestTwoOfSevenAreNotRemovedWhileAThirdIsDown(t *testing.T) {
+	for down, refused := range map[string]bool{"": false, "f": false, "a": true} {
+		log := &busyLog{stillLog{status: replica.Status{Certifiers: strings.Split("abcdefg", "")}}}
+		for _, id := range log.status.Certifiers {
+			log.status.Peers = append(log.status.Peers, replica.Peer{Party: id, Node: id + "-1", Votes: id != down})
+		}
+		call := &Call{server: &Server{config: Config{IndexLog: log}}}
+		err := call.checkTier(t.Context(), charterOfLetters("abcdefg"), charterOfLetters("abcde"))
+		require.Equal(t, refused, err != nil, "%s: %v", down, err)
+	}
+}
+
 // stillLog certifies nothing new.
 type stillLog struct {
 	Log
