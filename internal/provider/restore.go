@@ -5,6 +5,7 @@ package provider
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,12 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 	switch {
 	case slices.ContainsFunc(leftOutPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }):
 		return nil, false, nil
+	case strings.HasPrefix(key, records.NoteKey(answeredPrefix)):
+		keep, err = r.Lineage().RawAnswers().mayBeLast(value)
+		return value, keep, err
+	case strings.HasPrefix(key, records.NoteKey(declaredPrefix)):
+		keep, err = r.mayBeLastDeclared(value)
+		return value, keep, err
 	case feed.IsSubscription(key):
 		value = feed.Unconfirmed(value, r.now()+unconfirmedLife.Microseconds())
 	case webhooks.IsHook(key):
@@ -55,6 +62,26 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 		return r.Restorer.Distrust(key, value)
 	}
 	return value, true, err
+}
+
+// mayBeLast reports whether a backup's note of a `majority` answer may still be the last about its subject.
+// A restriction that was lifted since would otherwise read as undone, since only the lost book knew of the lifting.
+func (r RawAnswers) mayBeLast(value []byte) (bool, error) {
+	note, err := decodeAnswer(value)
+	if err != nil || r.shows(note.RawAnswer) {
+		return true, err
+	}
+	branch := attempts.BasisAt(r.h.p.log, note.Basis.Seq())
+	wasUndone := note.Undone || branch != 0 && branch != note.Basis
+	return wasUndone && !r.hasMovedOn(note), nil
+}
+
+// mayBeLastDeclared is mayBeLast for the note of a custodian's declaration.
+func (r restorer) mayBeLastDeclared(value []byte) (bool, error) {
+	var note declaredNote
+	err := json.Unmarshal(value, &note)
+	e := r.index.Get(note.Flight)
+	return e != nil && e.Declared <= note.Declared, err
 }
 
 func (restorer) Unfinished() []string {

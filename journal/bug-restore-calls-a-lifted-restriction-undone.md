@@ -1,0 +1,8 @@
+# A restore called a lifted restriction undone
+
+- **Found by:** independent testing of the administrator's tools.
+- **How it showed:** A backup was taken on a bare majority. The restriction was then certified and lifted, and the book was lost. After the restore it read 404 `undone`, with no fork.
+- **Cause:** The backup had the note of the `majority` answer. The note of the lifting, which explained why the entry was gone, went with the book.
+- **Fix:** A restore keeps such a note only if it may still be the last word: the index shows just that answer, or the answer is known to have been undone and the index shows nothing later. Notes of a custodian's declarations follow the same rule.
+- **Cost:** If a fork undoes an answer between a backup and the book's loss, and the node has forgotten that branch, the flag is lost like the book's other writes of that time.
+- **Test:** `TestARestoreCallsARestrictionUndoneOnlyIfItStillIs`.
