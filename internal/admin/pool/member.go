@@ -70,7 +70,7 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 	for _, place := range places {
 		listed, err := m.addNodeKeeping(place, former.retentionDays)
 		if err == nil && former.secret != nil {
-			err = node.NoteEarlierBook(m.NodeDir(place.Name))
+			err = errors.Join(node.NoteEarlierBook(m.NodeDir(place.Name)), former.ended.Write(m.NodeDir(place.Name)))
 		}
 		if err != nil {
 			return nil, err

@@ -123,15 +123,23 @@ func (m *Member) updatePoolFile(dir string) error {
 type Former struct {
 	secret        []byte
 	retentionDays uint16
+	// ended keeps a backup from bringing back access that has ended since it was made.
+	ended access.Ended
 }
 
 // ReadFormer reads the folder of a provider with this id, or of one of its nodes.
 func ReadFormer(dir, id string) (Former, error) {
 	if m, err := OpenMember(dir); err == nil && m.ID == id {
-		return Former{m.Secret, m.longestRetention()}, nil
+		var folders []string
+		for _, n := range m.Nodes {
+			folders = append(folders, m.NodeDir(n.Name))
+		}
+		ended, err := access.ReadEnded(folders...)
+		return Former{m.Secret, m.longestRetention(), ended}, err
 	}
 	if config, err := node.ReadConfig(dir); err == nil && config.Provider == id {
-		return Former{config.Secret, config.RetentionDays}, nil
+		ended, err := access.ReadEnded(dir)
+		return Former{config.Secret, config.RetentionDays, ended}, err
 	}
 	return Former{}, fmt.Errorf("%s holds no readable %s or %s of %s", dir, memberFile, node.ConfigFile, id)
 }

@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
@@ -132,11 +131,8 @@ func (g *Gate) saveSuspended() error {
 	if err != nil || maps.Equal(names, a.suspended) && !a.unproved {
 		return err
 	}
-	text, _ := json.Marshal(names) // It holds only strings and numbers.
 	a.suspended, a.doubted = names, false
-	err = errors.Join(
-		durable.WriteFile(filepath.Join(a.folder, suspendedFile), text),
-		durable.WriteFile(filepath.Join(a.folder, suspendedSumFile), []byte(hashText(sha256.Sum256(text)))))
+	err = writeSuspended(a.folder, names)
 	a.unproved = err != nil
 	return err
 }

@@ -90,7 +90,13 @@ func TestAProviderThatLostItsKeyGetsEveryFlightBack(t *testing.T) {
 	home := t.TempDir()
 	t.Cleanup(func() { forgetMarks(t, home) })
 	backup, again := filepath.Join(home, "book.backup"), filepath.Join(home, "skyledger")
+	leaked, err := owner.IssueCredential(patient(t), client.CredentialRequest{Operator: "rogue"})
+	require.NoError(t, err)
+	rogue, err := owner.IssueCredential(patient(t), client.CredentialRequest{Operator: "rogue"})
+	require.NoError(t, err)
 	airpact(t, "backup", "--dir", old, backup)
+	airpact(t, "credentials", "revoke", "--dir", p.Dir, "--provider", "skyledger", leaked.ID)
+	airpact(t, "operators", "suspend", "--dir", p.Dir, "--provider", "skyledger", "rogue")
 	require.NoError(t, os.Remove(filepath.Join(old, pool.ProviderKeyFile)))
 
 	amend(t, rivals, "--remove", "skyledger")
@@ -109,6 +115,11 @@ func TestAProviderThatLostItsKeyGetsEveryFlightBack(t *testing.T) {
 	})
 	airpact(t, "restore", "--dir", again, backup)
 	airpact(t, "credentials", "confirm", "--dir", again, issued.ID)
+	airpact(t, "credentials", "confirm", "--dir", again, "--all")
+	for token, status := range map[string]int{leaked.Token: 401, rogue.Token: 403} {
+		_, err = acme.WithToken(token).File(patient(t), "late", plan(2))
+		require.Equal(t, status, client.StatusOf(err), "access that ended after the backup")
+	}
 
 	got, err := acme.Flight(patient(t), "airborne")
 	require.NoError(t, err)
