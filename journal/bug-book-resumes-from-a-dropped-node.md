@@ -16,7 +16,10 @@ A rebooted seat that lacks an entry which a sibling has committed now counts as 
 2. Having any one node that lacks entries ask the pool. Nothing ended that wait, and a book depended on the pool after one lost disk.
 3. Keeping it in memory that a seat was behind. The seat copied the third node's entries as it waited, so a restart ended the wait. The disk now notes it before it takes them.
 4. Exempting only the node that has the word. The third node still waited for it to count, which it could not before that node led. So a node that has noted the loss no longer says that it lacks entries.
+5. Waiting as well if the pool names one holder, as it may while a seat moves. Seeds 215 and 633 of `TestSchedulesOfABookWhoseSeatsMove` then stopped within the budget. An alarm in its place was false in the same runs.
+
+**What is left.** So a book for which the pool names fewer than two holders still resumes. To end that, a status would have to tell an emptied seat from one that lagged or was a mirror.
 
 **Cost.** No format or message changes. A book in which one disk is lost, and a second node reboots while it lags, waits for the pool. Such a lagging node also ignores `--trust-disk` at a further start, until it has caught up. A node of 89deb96 does not wait.
 
-**Test.** `TestABookThatLosesBothHoldersWaitsForAnAdministrator`, `TestABookThatLosesTwoDisksResumesFromAWholeHolder`, and on real processes `TestARevocationThatIsLostWithBothHoldersLetsNobodyIn`.
+**Test.** `TestABookThatLosesBothHoldersWaitsForAnAdministrator`, `TestABookThatLosesTwoDisksResumesFromAWholeHolder`, and on real processes `TestARevocationThatIsLostWithBothHoldersLetsNobodyIn`. `TestKnownIssueABookWithNoHoldersThatLosesTwoDisksResumesUnasked` shows the rest.

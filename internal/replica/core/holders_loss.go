@@ -70,7 +70,8 @@ func (hd *holders) lacksWrites() string {
 		return "the pool, to say who holds the book, since " + strings.Join(lacking, ", ") + " lack entries"
 	}
 	lost := slices.DeleteFunc(lacking, func(node string) bool { return !Holds(era, node) })
-	if len(lost) == 0 || slices.ContainsFunc(whole, func(node string) bool { return Holds(era, node) }) {
+	// While a seat moves, the pool may name one holder or none. Others then have the writes too, and one lost disk must not stop the book.
+	if len(lost) < 2 || slices.ContainsFunc(whole, func(node string) bool { return Holds(era, node) }) {
 		return ""
 	}
 	if hd.back.word == wordGiven && hd.every(&hd.back.wordAt, hd.timing.timeout) {

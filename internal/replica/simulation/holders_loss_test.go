@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestABookThatLosesBothHoldersWaitsForAnAdministrator(t *testing.T) {
@@ -60,4 +62,18 @@ func TestABookThatLosesTwoDisksResumesFromAWholeHolder(t *testing.T) {
 	require.True(t, w.serves(c), w.describe())
 	w.requireWhole()
 	require.Zero(t, w.witness.losses)
+}
+
+func TestKnownIssueABookWithNoHoldersThatLosesTwoDisksResumesUnasked(t *testing.T) {
+	w, a, b, c := newBook(t)
+	c.crash(true)
+	w.requireAnswer(a)
+	w.cutPower()
+	w.run(time.Second)
+	w.witness.holding = nil // A successor starts with none.
+	w.judge.mayFork, w.judge.beyondBudget = true, true
+	a.wipe()
+	b.wipe()
+	w.startAll()
+	known.Issue(t, !w.serves(c), "the book went on from a node that it had dropped, with no administrator's word")
 }
