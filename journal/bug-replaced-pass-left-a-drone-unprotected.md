@@ -10,6 +10,8 @@
 
 Treating such a place as a doubted one was rejected. That counts as hearing from the drone, so a thief could hold off the hazard of a silent one, and enough of them push out a true place. Answering 200 was rejected too, since a revocation promises that the old pass is refused.
 
+**Three promises cannot all hold:** a replaced pass gets 401, a 401 changes nothing, and ending access leaves no drone unprotected. Only its report says where a stray drone is, and until its operator has reached it, it has only the old pass. By the first two that report changes nothing, which breaks the third. Any other status would break the first, and a program that takes 401 as its sign to fetch the new pass would never do so. The second gives way, since all that changes is that more sky is held. `TestKnownIssueAReportWithAReplacedPassGets401AndHoldsSky` shows it.
+
 **Cost.** It waits for pool version 5, and adds a byte to each place and each flight in the air. This 401 changes something, as no other does. Until the new pass is used, a thief can block two places, or push out the drone's own two. A drone that reports with the revoked credential itself is not helped: it keeps its last place, and gets the hazard of a silent drone.
 
 **Test.** `TestAReplacedPassAddsPlacesAndFreesNone`, and `TestADroneKeepsItsPlaceWhereverARestoreIsCut`. The second was a known issue's test. It demanded that the report succeed, and now demands that a rival be refused the drone's place. `TestALaggingNodeBelievesNoReportUnderARevokedPass` demanded no place at all, and now demands no believed one.

@@ -10,4 +10,6 @@
 
 **Cost.** The second part waits for pool version 5. A remembered token costs one more look in a map. If every folder is lost with the book, the administrator must still revoke again. If a write was already waiting, no credential is taken, and so no revocation.
 
+**What is left.** If the book and every folder are lost, the provider has only a backup and folders from before the revocation. For an operator with no live flight, the pool's log is as it would have been too. So a restore cannot tell that run from one with no revocation, and it refuses every credential until the administrator confirms it. A record in the pool would not close the gap, since a revocation must work while the pool is away. `TestKnownIssueARevocationIsLostWithTheBookAndEveryFolder` shows it.
+
 **Test.** `TestACredentialThatWasRevokedSinceItsBackupCannotBeConfirmed`, `TestARevocationHoldsAtEveryNodeWhileTheBookTakesNoWrite`.

@@ -57,3 +57,22 @@ func TestKnownIssueALeaderReadsARivalsRequestAndTakesItsSkyFirst(t *testing.T) {
 	})
 	known.Issue(t, granted, "the leader was granted a plan that it had copied from a rival's request, and the rival was refused")
 }
+
+// Hiding a request until it has its place in the log would not end that issue.
+func TestALeaderCanTakeARivalsSkyWithoutReadingItsRequest(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		leader, rival, answered := w.Node("alpha-1"), w.Node("bravo-1"), make(chan error, 1)
+		rival.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate { return providertest.Hold }))
+		go func() { answered <- errorOf2(rival.File(w.ctx(), operator, "f", w.request(inBravo+0.02))) }()
+		w.wait(100 * time.Millisecond)
+		region, err := geo.NewPlan([]geo.Volume{{
+			Center: geo.LngLat{Lng: inBravo}, RadiusM: 5000, CeilingM: 500, Start: w.start.UnixMicro(), End: w.start.Add(time.Hour).UnixMicro(),
+		}})
+		require.NoError(w, err)
+		blind := w.file(leader, operator, "taken", &provider.Request{Plan: region})
+		rival.IndexLog.Intercept(nil)
+		rival.IndexLog.Release()
+		w.fails(409, <-answered)
+		w.file(leader, operator, "taken", replacing(blind, w.request(inBravo+0.02))) // The log has shown it the plan by now.
+	})
+}

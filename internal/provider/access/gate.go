@@ -8,7 +8,7 @@
 //
 //	Kinds of credential  credentials.go, revoke.go, reissue.go, logins.go, rotate.go, keyproof.go
 //	Operators            operators.go, operators_early.go, subjects.go
-//	The nodes            settings.go, events.go
+//	The nodes            settings.go, events.go, ended.go
 package access
 
 import (
