@@ -10,8 +10,8 @@
 
 For a move it looks under the old version too, which the change brings with it. That tells a flag that is new from one that stood, with no memory from before a snapshot.
 
-A flag is still missed if every node skips it by a snapshot. The minutes of history have its cause, but come from peers later, and reading them all would decode every flight of the outage. Marking each live flight `unrecorded` after an outage was not built: no node knows that its siblings were away too.
+A flag is also missed if every node skips it by a snapshot. The minutes of history may have its cause, but come from peers later, and reading them all would decode every flight of the outage. So each flight that was live says `unrecorded`. No node knows that its siblings were away too, but each knows what it has seen itself. From pool version 5 the book has those spans of changes, and what lies between them was seen by none.
 
-**Cost.** While a node catches up, each such entry costs a search of at most 2 ms, or 0.2 ms for a hazard. A search that runs out notes nothing more.
+**Cost.** While a node catches up, each such entry costs a search of at most 2 ms, or 0.2 ms for a hazard. A search that runs out notes nothing more. The spans cost the book up to four writes of 19 bytes a second, while the index changes. For 3 s after a node has caught up, a timeline may wait for a sibling's span.
 
-**Test.** `TestAFlagThatCameAndWentDuringAnOutageIsShown`, `TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown`, and `TestKnownIssueAFlagThatEveryNodeSkipsByASnapshotLeavesNoStep` for the rest.
+**Test.** `TestAFlagThatCameAndWentDuringAnOutageIsShown`, `TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown`, `TestAFlagThatEveryNodeSkipsByASnapshotIsUnrecorded` and `TestWhatASiblingHasSeenIsNotUnrecorded`. Fault runs used to refuse an `unrecorded` where no change of the flight was missing. They now allow it if a node of its provider was killed, or fetched a snapshot, after the filing.

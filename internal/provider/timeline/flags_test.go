@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -186,25 +185,6 @@ func TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown(t *testing.T) {
 		_, events := w.timeline(w.Node("alpha-1"))
 		require.Equal(w, want, events)
 	})
-}
-
-// Steps that begin after the cause has gone stand for a node that has caught up from a snapshot.
-func TestKnownIssueAFlagThatEveryNodeSkipsByASnapshotLeavesNoStep(t *testing.T) {
-	var events []string
-	inPool(t, options{}, func(w world) {
-		a, rival := w.Node("alpha-1"), w.Node("charlie-1")
-		w.launch(a, w.plan(0, time.Hour, inAlpha))
-		w.wait(10 * time.Second)
-		a.Kill()
-		w.file(rival, emergency, "e", w.outranking(0, inAlpha))
-		w.wait(10 * time.Second)
-		w.cancel(rival, emergency, "e")
-		a.Reconfigure(t, func(c *provider.Config) { c.Steps = timeline.NoteSteps(rival.Index, "alpha") })
-		w.wait(5 * time.Second)
-		_, events = w.timeline(a)
-		require.Equal(w, []string{"filed", "activated"}, events[:2])
-	})
-	known.Issue(t, len(events) > 2, "the timeline has only %v, and no sign of the flag", events)
 }
 
 // The index shows a change a moment before it tells its observers. Steps that follow a lagging copy stand for that moment.

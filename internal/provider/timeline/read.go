@@ -4,6 +4,7 @@ package timeline
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"maps"
 	"math"
@@ -57,6 +58,13 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 	if err := k.awaitSteps(ctx, e); err != nil {
 		return nil, err
 	}
+	gaps, err := k.unwatched(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(after) >= 8 { // Earlier pages have shown the gaps before their last step.
+		gaps = slices.DeleteFunc(gaps, func(gap uint64) bool { return gap < binary.BigEndian.Uint64(after) })
+	}
 	found, more, err := k.stepsAfter(ctx, e.ID, string(after))
 	if err != nil {
 		return nil, err
@@ -81,11 +89,12 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 		if s.Plan != nil {
 			shown.Volumes = receipt.VolumesOf(s.Plan)
 		}
+		passed, _ := slices.BinarySearch(gaps, s.Cursor)
+		if gaps = gaps[passed:]; passed > 0 && last > 0 || s.Flag == nil && s.After != last {
+			out.Steps = append(out.Steps, client.Step{Event: "unrecorded"})
+		}
 		switch {
 		case s.Flag == nil:
-			if s.After != last {
-				out.Steps = append(out.Steps, client.Step{Event: "unrecorded"})
-			}
 			last = s.Cursor
 		case s.Lifted:
 			delete(flagged, *s.Flag)
@@ -100,7 +109,7 @@ func (k *Keeper) timeline(ctx context.Context, e *index.Entry, page string) (*cl
 	}
 	if more || len(steps) < len(found) {
 		out.Next = strconv.FormatUint(last, 10) + "." + hex.EncodeToString([]byte(steps[len(steps)-1].Place()))
-	} else if last < e.Cursor {
+	} else if last < e.Cursor || len(gaps) > 0 && !e.State.Closed() {
 		out.Steps = append(out.Steps, StepTo(e, "unrecorded"))
 	}
 	return out, nil

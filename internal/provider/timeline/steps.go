@@ -129,7 +129,8 @@ type Steps struct {
 	// full gets a value when more than heldStepBytes are held.
 	full chan struct{}
 	// resets counts the index's.
-	resets atomic.Uint64
+	resets  atomic.Uint64
+	resetAt atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	held  []*heldStep
@@ -174,6 +175,7 @@ func (s *Steps) Changed(c index.Change) {
 // Reset implements index.Observer.
 func (s *Steps) Reset(to index.Position) {
 	s.resets.Add(1)
+	s.resetAt.Store(new(time.Now()))
 	s.noted.Store(s.index.Cursor())
 	s.afterCursor.Store(to.Cursor)
 	s.afterSeq.Store(s.index.Seq())

@@ -60,6 +60,7 @@ func New(steps *Steps, flights Flights, proposer *attempts.Proposer, b *book.Boo
 // Start writes steps to the book until ctx ends.
 func (k *Keeper) Start(ctx context.Context, duties *attempts.Duties) {
 	duties.Every(ctx, timelineInterval, k.stepSaver(ctx))
+	duties.Every(ctx, timelineInterval, k.watchSaver(ctx))
 	duties.Go(func() { k.keepRoom(ctx) })
 }
 

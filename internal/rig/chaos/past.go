@@ -45,9 +45,17 @@ type past struct {
 	*street
 	journal *journal
 
-	mu      sync.Mutex
-	flights int
-	moments []moment
+	mu        sync.Mutex
+	flights   int
+	moments   []moment
+	unwatched []unwatched
+}
+
+// unwatched is a timeline that has all its flight's changes, and yet says that some steps may be missing.
+type unwatched struct {
+	*provider
+	reservation string
+	filed       time.Time
 }
 
 // record flies flights until stop is closed.
@@ -65,7 +73,8 @@ func (p *past) fly(ctx context.Context) error {
 	p.flights++
 	volume := p.away(pastLane, p.flights)
 	p.mu.Unlock()
-	home, id := p.providers[rand.N(len(p.providers))].unrecorded, uuid.NewString()
+	flown := unwatched{provider: p.providers[rand.N(len(p.providers))], filed: time.Now()}
+	home, id := flown.unrecorded, uuid.NewString()
 	defer func() { _, _ = home.End(ctx, id) }()
 	area := client.Area{Polygon: volume.Polygon, FloorM: &volume.FloorM, CeilingM: &volume.CeilingM}
 	longer := volume
@@ -100,7 +109,8 @@ func (p *past) fly(ctx context.Context) error {
 		}
 		pause(ctx, rand.N(longestVersion))
 	}
-	return p.checkTimeline(ctx, home, f, shown, moment{at: volume.Start, area: area, reservation: f.Reservation})
+	flown.reservation = f.Reservation
+	return p.checkTimeline(ctx, flown, f, shown, moment{at: volume.Start, area: area, reservation: f.Reservation})
 }
 
 // checkCustody is for a flight outside every region, which stays with its own provider.
@@ -119,9 +129,9 @@ func (p *past) checkCustody(ctx context.Context, home *client.Client, reservatio
 }
 
 // checkTimeline compares a timeline with what was shown. If it is whole, it notes the moments on each side of each step.
-func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client.Flight, shown []client.Step, start moment) error {
+func (p *past) checkTimeline(ctx context.Context, flown unwatched, f *client.Flight, shown []client.Step, start moment) error {
 	var steps []client.Step
-	for step, err := range home.Timeline(ctx, f.ID) {
+	for step, err := range flown.unrecorded.Timeline(ctx, f.ID) {
 		if err != nil {
 			return nil
 		}
@@ -137,8 +147,13 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 			continue
 		}
 		i := slices.IndexFunc(rest, func(v client.Step) bool { return v.Event == step.Event })
-		if i < 0 || (i > 0) != gap || rest[i].Token != "" && (rest[i].Token != step.Token || rest[i].State != step.State) {
+		if i < 0 || i > 0 && !gap || rest[i].Token != "" && (rest[i].Token != step.Token || rest[i].State != step.State) {
 			return wrong
+		}
+		if i == 0 && gap {
+			p.mu.Lock()
+			p.unwatched = append(p.unwatched, flown)
+			p.mu.Unlock()
 		}
 		if step.At.After(present.at) {
 			last := present
@@ -192,6 +207,7 @@ func (p *past) anywhere(m moment) question {
 
 // recallOnceHealed asks some node about each moment, and demands a record of those at which the clocks were right.
 func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
+	p.checkUnwatched(fetched)
 	var open []question
 	for _, m := range p.noted() {
 		if q := p.anywhere(m); p.ask(ctx, q) != nil && p.journal.wellDated(m.at) {
@@ -211,6 +227,20 @@ func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
 		})
 	}
 	p.demandSomeRecord(ctx, fetched, deadline)
+}
+
+// checkUnwatched demands that a node of each such flight's provider has started from a snapshot since the filing.
+func (p *past) checkUnwatched(fetched snapshots) {
+	var kills []check.Outage
+	p.journal.locked(func() { kills = p.journal.kills })
+	for _, u := range p.unwatched {
+		killed := slices.ContainsFunc(kills, func(kill check.Outage) bool {
+			return kill.To.After(u.filed) && slices.ContainsFunc(u.Nodes, func(n client.PoolNode) bool { return n.Name == kill.Name })
+		})
+		if !killed && !slices.ContainsFunc(slices.Concat(fetched[u.ID]...), u.filed.Before) {
+			p.journal.fail("timeline", "%s has an unrecorded step, although no node of %s skipped a change", u.reservation, u.ID)
+		}
+	}
 }
 
 // canFetch reports whether a sibling of the node, or two rivals, have a record of the moment.
