@@ -1,9 +1,21 @@
-# Three limits of history and its proof (open)
+# Three limits of history and its proof (two are open)
 
-**Found by** a reading of the manual of 89deb96. Each was reproduced in a test. None of the fixes has been built.
+**Found by** a reading of the manual of 89deb96. Each was reproduced in a test. One, [proofs after new keys](bug-history-unproved-after-new-keys.md), is fixed.
 
-| How it shows | Cause | What would fix it | Test, after `TestKnownIssue` |
-|---|---|---|---|
-| `proved` turns false for good once enough signers are retired or have new keys | Signatures are checked against the present charter, and nobody asks again about a settled page | Asking peers to sign again would mend new keys, but not removed providers. That takes a chain of charters in the proof | `HistoryIsUnprovedOnceItsSignersHaveNewKeys` |
-| After a provider has replaced 4 MiB of plans in a minute, a flight of its own that comes and goes in that minute is in no page. The answer says `incomplete` | The cap keeps one provider from filling rivals' memory. The pool does not know operators, so one uses it up for all | A hash in place of each further plan, which only its owner keeps whole. That is a new format of page | `ABurstOfChangesKeepsABriefFlightOutOfHistory` |
-| An answer verifies with a holding left out | The tree's leaves are in the order of providers, so no path says what else is in an area | A tree whose inner nodes sign their leaves' bounding boxes, or sending the whole page | `AnAnswerOfHistoryVerifiesWithAHoldingLeftOut` |
+## A burst of changes
+
+After a provider has replaced 4 MiB of plans in a minute, a flight of its own that comes and goes in that minute is in no page. The answer says `incomplete`.
+
+**Attempt.** With the cap taken out, the test's flight is listed. But every node holds a minute's replaced plans in memory. One flight that was re-planned once a second added 15 MiB of them in 50 s, and no quota on live plans counts those.
+
+So with bounded room a node must either drop some plans or have the pool refuse them. The pool does not know operators, so one operator's burst would then refuse its neighbours' changes in the air, for the sake of a record. That is worse than the bug. A hash in place of each plan would not say where it was, so no question about an area could find it.
+
+**Test.** `TestKnownIssueABurstOfChangesKeepsABriefFlightOutOfHistory`.
+
+## A holding left out
+
+An answer verifies with a holding left out. Its proof is a path for each leaf, and a hash says nothing of where the leaves beneath it are. So for the pages that are signed already, only the whole page can prove a list whole.
+
+**Attempt.** A tree whose inner nodes also sign their leaves' bounding boxes was modelled, with 2,500 made-up straight routes in today's order, and questions of 500 m radius. An answer of 3 holdings needed 299 boxed hashes, and 6 more holdings whose boxes were near. That would work, but it was not built. It changes the root of every page, needs its own geometry in the verifier, and must still work where a provider's holdings have been dropped. No node gives a wrong answer for want of it, and a second provider's answer shows a liar's omission.
+
+**Test.** `TestKnownIssueAnAnswerOfHistoryVerifiesWithAHoldingLeftOut`.
