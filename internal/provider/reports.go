@@ -99,7 +99,7 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 		}
 	}
 	if err != nil {
-		return Tracking{}, trailIfCancelled(ctx, p, id, r, err)
+		return Tracking{}, trailIfClosed(ctx, p, id, r, err)
 	}
 	if !p.index.NeedsProof(p.id, e) {
 		t, err := p.track(ctx, e, r)
@@ -198,14 +198,14 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Trackin
 		return Tracking{}, Explain(err)
 	}
 	if err := cmp.Or(p.checkReport(r), checkFlying(e)); err != nil {
-		return Tracking{}, trailIfCancelled(ctx, p, e.ID, r, err)
+		return Tracking{}, trailIfClosed(ctx, p, e.ID, r, err)
 	}
 	t, sight, needed, err := p.judgeReport(cmp.Or(p.index.Get(e.ID), e), r)
 	if err == nil && needed {
 		t, err = p.logReport(ctx, t, sight, r)
 	}
 	if err != nil {
-		return Tracking{}, trailIfCancelled(ctx, p, e.ID, r, err)
+		return Tracking{}, trailIfClosed(ctx, p, e.ID, r, err)
 	}
 	p.publishReport(t, r)
 	return t, nil

@@ -137,12 +137,16 @@ func (r *radio) sendUntrue(ctx context.Context, last client.Position) {
 
 // send makes a report, and learns who has custody now.
 func (r *radio) send(ctx context.Context, at client.Position) {
-	began := time.Now()
+	began, asked := time.Now(), r.custodian
 	answer, err := r.deliver(ctx, at)
-	r.notes.time("flown: position report", began, r.custodian, err)
 	if r.custodian = r.trip.home.ID; err == nil {
 		r.custodian = answer.Custodian
 	}
+	mayHaveExpired := r.trip.habit == hopping && time.Since(r.trip.departure) > r.trip.Length() // It was on the ground as its plan ended.
+	if mayHaveExpired && client.StatusOf(err) == http.StatusGone {
+		err = nil
+	}
+	r.notes.time("flown: position report", began, asked, err)
 }
 
 func (r *radio) deliver(ctx context.Context, at client.Position) (*client.PositionResult, error) {

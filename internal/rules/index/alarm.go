@@ -206,9 +206,7 @@ func (s *state) withdraw(hazards []ID) {
 
 // cancel closes a flight or any other entry, but leaves a drone in the air its sky.
 func (s *state) cancel(r row) *Entry {
-	if s.version() >= 5 && r.entry.isFlight() && r.entry.State.Flying() {
-		s.leaveTrail(r.entry)
-	}
+	s.leaveTrail(r.entry)
 	switch e := r.entry; {
 	case e.Seen != nil || len(e.Older) > 0:
 		s.keepSkyFormat3(e)

@@ -73,6 +73,7 @@ func (s *state) expire() {
 			e.Expires = s.clock.now + max(left, second)
 			s.write(r, &e, nil)
 		} else {
+			s.leaveTrail(r.entry)
 			s.close(r, Ended)
 		}
 	}

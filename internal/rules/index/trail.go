@@ -8,8 +8,9 @@ import (
 
 // Cancelling lands no drone. It may fly on to its pad, and may not even have made its first report. But its
 // flight's tombstone goes within a second, and a hazard for each cancellation on the ground would close sky for nothing.
+// Nor does expiry keep a drone down. One that is late at a stop takes off after its plan has run out.
 //
-// So an activated flight that is cancelled leaves a trail: an entry under the flight's id, which no read shows and which
+// So an activated flight that is cancelled or expires leaves a trail: an entry under the flight's id, which no read shows and which
 // blocks nobody. The trail takes the drone's reports, each of which is off the plan. Their places are kept by the flight's
 // drawn hazard. A trail goes when the flight is ended, or at the run time in its Expires.
 
@@ -20,8 +21,11 @@ const (
 	trailMarks = 16
 )
 
-// leaveTrail is for an activated flight that is being cancelled.
+// leaveTrail is for an entry that is being closed with no word that its drone is down for good.
 func (s *state) leaveTrail(flight *Entry) {
+	if s.version() < 5 || !flight.isFlight() || !flight.State.Flying() {
+		return
+	}
 	outline := sketchOf(flight.padsAndMarks())
 	if outline == nil {
 		return
@@ -116,7 +120,7 @@ func (s *state) trailOf(flight ID) *Entry {
 	if !found {
 		return nil
 	}
-	if again := s.row(flight).entry; again != nil && again.State != Cancelled { // The id has been used again.
+	if again := s.row(flight).entry; again != nil && !again.State.Closed() { // The id has been used again.
 		return nil
 	}
 	e := *r.entry
@@ -126,7 +130,7 @@ func (s *state) trailOf(flight ID) *Entry {
 	return &e
 }
 
-// Trail returns what takes a cancelled flight's reports, or nil. Judge takes it in the flight's stead.
+// Trail returns what takes a closed flight's reports, or nil. Judge takes it in the flight's stead.
 func (x *Index) Trail(flight ID) *Entry {
 	s := x.state.Load()
 	s.mu.RLock()

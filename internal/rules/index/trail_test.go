@@ -111,3 +111,24 @@ func TestACancelledDroneGetsItsHazardAnywhereAlongALongRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActivatedFlightThatExpiresLeavesATrail(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		p := newPool(t, version)
+		late := p.fly("a", flight("late", pad(0, minute)))
+		ended := p.fly("a", flight("ended", disc(30_000, 1000, 30, 0, minute)))
+		unflown := p.file("a", flight("unflown", disc(60_000, 1000, 30, 0, minute)))
+		p.must(Done, "a", &Close{ID: ended.ID, State: Ended})
+		p.tick(2 * minute)
+		p.reload()
+		require.Equal(t, Ended, p.Get(late.ID).State)
+		require.Nil(t, p.Trail(ended.ID))
+		require.Nil(t, p.Trail(unflown.ID))
+		if require.Equal(t, gated, p.Trail(late.ID) != nil); gated {
+			p.must(Done, "a", p.trailTo(late, 1500, false))
+			p.reload()
+			require.True(t, p.guards(late, 1500, 1000))
+			require.NoError(t, p.Verify())
+		}
+	})
+}

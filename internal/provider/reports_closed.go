@@ -1,6 +1,6 @@
 package provider
 
-// This file takes the reports of a drone whose flight has been cancelled (index/trail.go).
+// This file takes the reports of a drone whose flight has been cancelled or has expired (index/trail.go).
 
 import (
 	"cmp"
@@ -12,9 +12,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// trailIfCancelled is given a report's refusal, by a fresh copy. If that is 410 and the flight has left a trail, the
+// trailIfClosed is given a report's refusal, by a fresh copy. If that is 410 and the flight has left a trail, the
 // report moves the flight's hazard first. The answer stays 410, since the drone has no clearance, unless the report was not taken.
-func trailIfCancelled(ctx context.Context, p *Provider, id index.ID, r report, refusal error) error {
+func trailIfClosed(ctx context.Context, p *Provider, id index.ID, r report, refusal error) error {
 	if failed, _ := errors.AsType[*Error](refusal); failed == nil || failed.Status != http.StatusGone {
 		return refusal
 	}

@@ -69,3 +69,45 @@ func TestARevokedPassClosesNoSkyForACancelledFlight(t *testing.T) {
 		require.False(w, w.isClosed(0.02))
 	})
 }
+
+func TestADroneThatTakesOffAfterItsPlanHasRunOutGetsAHazard(t *testing.T) {
+	for _, withPass := range []bool{false, true} {
+		for _, heardBefore := range []bool{false, true} {
+			inPool(t, options{}, func(w world) {
+				a, other := w.Node("alpha-1"), w.Node("charlie-1")
+				f := w.launch(a, w.plan(0, time.Minute, 0.01))
+				send := func(at provider.Position) {
+					if withPass {
+						w.fails(410, errorOf(other.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at)))
+					} else {
+						w.fails(410, errorOf(a.Report(w.ctx(), operator, "f", at)))
+					}
+				}
+				w.wait(40 * time.Second)
+				beforeTheStop := at(0.01)
+				if heardBefore {
+					w.report(a, beforeTheStop)
+					for range 6 {
+						w.wait(time.Second)
+						down := at(0.01)
+						down.OnGround = true
+						w.report(a, down)
+					}
+				}
+				w.wait(30 * time.Second)
+				if heardBefore {
+					send(beforeTheStop)
+				}
+				require.False(w, w.isClosed(0.01))
+				for _, lng := range []float64{0.01, 0.02, 0.03} {
+					send(at(lng))
+					require.True(w, w.isClosed(lng), lng)
+					w.wait(20 * time.Second)
+				}
+				require.NoError(w, errorOf(a.End(w.ctx(), operator, "f", "")))
+				send(at(0.03))
+				require.False(w, w.isClosed(0.03))
+			})
+		}
+	}
+}
