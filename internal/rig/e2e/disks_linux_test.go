@@ -46,7 +46,9 @@ func flipBit(t *testing.T, dir string, share float64) {
 	// The spare has a copy of the last sync, which for a mirror was early on. A flip there would do no damage.
 	copied := largest[4096+12:] // The head of the spare's first sector says which bytes it has.
 	if from, to := int(endian.LittleEndian.Uint32(copied)), int(endian.LittleEndian.Uint32(copied[4:])); from <= at && at < to {
-		at = to
+		if at = to; to >= len(largest) {
+			at = from - 1
+		}
 	}
 	_, err = file.WriteAt([]byte{largest[at] ^ 8}, int64(at))
 	require.NoError(t, err)
