@@ -69,6 +69,8 @@ type Result struct {
 	Check  *check.Report
 	// ObstacleAnswers counts the answers about restrictions, hazards, closures and standard intents that were judged.
 	ObstacleAnswers int
+	// BridgedAnswers counts those about the sky of flights that the MAVLink bridge reported.
+	BridgedAnswers int
 	// RevokedUses counts the 401s after a revocation was answered, and LateWrites the overtaken writes to subscriptions that did not land.
 	RevokedUses, LateWrites int
 	// RevokedPasses counts the 401s for passes that a revoked credential had read.
@@ -96,6 +98,7 @@ func (r *Result) String() string {
 	lines := append([]string{
 		r.Check.String(),
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
+		fmt.Sprintf("judged %d answers about bridged flights", r.BridgedAnswers),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
 		fmt.Sprintf("repeated %d calls that a colleague had reversed", r.Reversals),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
@@ -276,6 +279,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.assure(ctx, honest, r.journal) })
+		trusting.Go(func() { s.flyBridged(ctx, honest, r.journal) })
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })
 	}
 	r.cluster.beforeLie = sync.OnceFunc(func() {

@@ -52,6 +52,8 @@ type journal struct {
 	assured    []assured
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
+	bridgedAnswers int
+
 	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries int
 	zoneAnswers, reversals, timelines, recalled, noRecords, progressShown  int
 }
@@ -192,6 +194,7 @@ func (j *journal) result(seed uint64) *Result {
 	r := &Result{
 		Tiers: tiers, ProgressShown: j.progressShown, CalmStall: j.calmStall,
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
+		BridgedAnswers:  j.bridgedAnswers,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, RevokedPasses: j.revokedPasses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
 		ZoneAnswers: j.zoneAnswers, Reversals: j.reversals, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
