@@ -213,7 +213,7 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Trackin
 
 func (p *Provider) checkReport(r report) error {
 	// The present may lag, so any clock may vouch for a date here. The index refuses one that the pool's clocks contradict.
-	return r.check(p.proposer.Earliest(), max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro()))
+	return r.check(p.proposer.Earliest(), max(p.now(), p.index.LatestPossible(), p.index.LatestRead(), p.clock().UnixMicro()))
 }
 
 // publishReport passes on the exact position of a report that has been answered, unless that is doubted.

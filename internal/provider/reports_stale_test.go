@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -30,4 +31,31 @@ func TestANodeThatTrailsJudgesAReportAtItsTrueTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneRightClockHasTrueReportsTakenAtEveryNode(t *testing.T) {
+	inPool(t, options{Providers: 5}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Hour, 0.01))
+		names := []string{"alpha-1", "bravo-1", "charlie-1", "delta-1", "echo-1"}
+		for _, name := range names {
+			w.Node(name).Kill()
+		}
+		w.wait(10 * time.Minute)
+		for _, name := range names[:3] {
+			w.Node(name).SetClock(-10 * time.Minute)
+		}
+		for _, name := range names[:4] {
+			w.Node(name).Restart(w)
+		}
+		for range 20 {
+			w.wait(5 * time.Second)
+			require.Equal(w, index.Activated, w.report(a, at(0.01)).Entry.State)
+		}
+		w.report(a, at(0.02))
+		require.NotEmpty(w, w.refused(http.StatusConflict, w.Node("bravo-1"), operator, "rival", w.request(0.02)))
+		ahead := at(0.01)
+		ahead.Time += (10 * time.Second).Microseconds()
+		w.fails(http.StatusBadRequest, errorOf(a.Report(w.ctx(), operator, "f", ahead)))
+	})
 }

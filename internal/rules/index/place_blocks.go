@@ -51,8 +51,8 @@ type placeIndex struct {
 // placeTimes are the other times that a place is judged by.
 type placeTimes struct {
 	doubt
-	// come is state.surelyCome.
-	come int64
+	// come is state.surelyCome, and read is state.latestRead.
+	come, read int64
 }
 
 func (x *placeIndex) show(times placeTimes) {

@@ -198,6 +198,24 @@ func (c *Sight) isInReplacedPlan() bool { return c.Course == inPlan && len(c.Vol
 // latestDate is the latest that a true report can have, by the pool's clocks.
 func (s *state) latestDate() int64 { return s.latestPossible() + ClockLead + ReportLead }
 
+// latestRead is the latest time that any running clock reads, even one that a majority contradicts. Most clocks may have
+// stood still in an outage, and a drone whose reports were refused would have no sky. Before version 5 it is zero.
+func (s *state) latestRead() int64 {
+	if s.version() < 5 {
+		return 0
+	}
+	var latest int64
+	for _, a := range s.accounts {
+		if a.watch.roundsLeft > 0 {
+			latest = max(latest, a.watch.last.Now)
+		}
+	}
+	return min(latest, s.present()+MaxWindow)
+}
+
+// LatestRead is how late a report may be dated by any one provider's clock.
+func (x *Index) LatestRead() int64 { return x.state.Load().places.shownTimes.Load().read }
+
 func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict {
 	v := e.checkFlying()
 	if proved == (PassKey{}) || proved != e.PassKey {
@@ -219,7 +237,7 @@ func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict
 // checkTruth refuses a report that cannot be true, or was judged by what is no longer so.
 func (c *Sight) checkTruth(s *state, party string, e *Entry) *Verdict {
 	switch {
-	case c.Dated > max(s.latestDate(), s.latestFor(party)+ClockLead+ReportLead): // Most clocks may be slow, so the sender's own may vouch for it.
+	case c.Dated > max(s.latestDate(), max(s.latestFor(party), s.latestRead())+ClockLead+ReportLead):
 		return because(Invalid, "time: is ahead of the pool's")
 	case c.Token != e.Token:
 		return because(Behind, "the report was judged by another plan: judge it again")

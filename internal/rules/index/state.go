@@ -144,7 +144,7 @@ func (s *state) publish() {
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
 	s.places.shownLatest.Store(s.latestPossible())
-	s.places.show(placeTimes{s.doubt(), s.surelyCome()})
+	s.places.show(placeTimes{s.doubt(), s.surelyCome(), s.latestRead()})
 	s.shownFloor.Store(s.fence.floor)
 	s.shownSeq.Store(s.seq)
 }
