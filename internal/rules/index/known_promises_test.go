@@ -1,0 +1,53 @@
+package index
+
+// These tests show where one promise about drones gives way to another.
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+)
+
+func TestKnownIssueAPunctualDroneThatReportsSeldomBlocksItsFollowers(t *testing.T) {
+	p := newPool(t)
+	f := p.lingering()
+	blocked := p.refusesAt(1000, 1000)
+	p.hover(f, 1500)
+	require.Equal(t, Activated, p.Get(f.ID).State)
+	known.Issue(t, !blocked, "a drone that left its pad on time blocks it until its next report")
+}
+
+func TestKnownIssueALiarWithAPassMovesOrLandsADrone(t *testing.T) {
+	p, pass := newPool(t), []byte("pass")
+	f := p.file("a", flight("f", pad(0, hour)))
+	p.must(Done, "a", &Activate{ID: f.ID, PassKey: KeyOfPass(pass)})
+	p.hover(f, 1800)
+	p.tick(second)
+	lie, _ := p.Judge(p.Get(f.ID), Report{Point: at(1000, 1000), AltitudeM: 5, Time: t0 + second, OnGround: true})
+	lie.Proof = ProvePass(pass, f.ID, "b")
+	p.send("b", lie)
+	known.Issue(t, p.guards(f, 1800, 1000), "a rival's false `ground` withdraws the hazard that the owner's report raised")
+}
+
+func TestKnownIssueRivalsSeeEachPositionOfAStray(t *testing.T) {
+	p := newPool(t)
+	f, seen := p.fly("a", flight("f", pad(0, hour))), map[Fix]bool{}
+	for n := range int64(30) {
+		p.tick(n * second)
+		p.hover(f, 1800+15*float64(n))
+		seen[p.Get(f.ID).Places.Newest().Fix] = true
+	}
+	known.Issue(t, len(seen) <= 6, "rivals see %d of a stray's 30 positions", len(seen))
+}
+
+func TestKnownIssueRivalsSeeWhereAWayOutStarts(t *testing.T) {
+	p := newPool(t)
+	f, seen := p.eastbound(), map[Fix]bool{}
+	p.file("a", restriction("fire", disc(1670, 1000, 800, 0, hour)))
+	for xM := 1000.0; xM < 1070; xM += 10 {
+		seen[*p.turn(f, xM, low(pad(0, 2*minute))).Drone] = true
+	}
+	known.Issue(t, len(seen) <= 2, "rivals tell apart %d positions within 60 m, inside the plan", len(seen))
+}
