@@ -92,7 +92,10 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 |---|---|---|
 | Four clocks go a year ahead, and the fifth provider is down | The pool was off for a year | Reservations end. Plans that are filed meanwhile have their owners' times, and nothing says whose clock made those |
 | Three clocks stand still through an outage of two minutes | The pool restarts at once, and two clocks go two minutes ahead | The three may clear a flight onto an overdue drone. Otherwise two clocks could stop every clearance near a drone |
+| Three providers run with no time daemons, and their machines are paused for an hour. Their clocks are then corrected | Those three clocks are set an hour ahead | The present stays behind. Otherwise three wrong clocks, which are within the budget, would pass custody early and make drones overdue |
 | A stall begins just as a page ends | The log goes on | That page shows the waiting write for its last quarter of a second. To know, it would have to stay open after its end |
+
+The first three are `TestKnownIssueFourClocksThatAreWrongAlikeEndReservations`, `TestKnownIssueThreeClocksThatStoodStillHideAnOutage` and `TestKnownIssueThreeMachinesThatSleepLeaveThePresentBehind`.
 
 ## What a second reader broke
 

@@ -20,17 +20,17 @@ A reading of the manual of 89deb96 found 48 places where it promised less than a
 | Three wrong clocks and overdue drones | Restored with time daemons (gate); listed | `ThreeClocksThatStoodStillHideAnOutage` |
 | The hazard of a small excursion | Price | It holds the reported position, and grows after 12 s or 40 m. [The large one](a-drone-keeps-its-place.md) closed the neighbours' sky |
 | Which reports keep sky | Price; listed | A place stands for the reports that are not logged. One that a slower clock dates keeps its place until the next. `AFalseReportFreesATruePlace` |
-| Who can move a drone | Price | A drone must be able to report while its provider is down. Only a provider that it has shown its pass can move it (gate) |
+| Who can move a drone | Listed | Only a provider that it has shown its pass (gate). `ALiarWithAPassMovesOrLandsADrone` |
 | Ten times the peak | No promise | It is a figure, and the README says that this release has not carried it |
 | Switching an edition of geozones | Restored for streams; listed | The pause remains. `ALargeEditionIsWrittenInOneOrderedStep` |
 | Reports need `time` and `ground` | Price | Without them, a repeat passes for a new position, and a drone that hovers for one that waits |
-| What rivals see of a stray, and of a book's nodes | Price | A hazard of 50 m needs its centre, and the pool must witness holders |
+| What rivals see of a stray, and of a book's nodes | Listed; price | `RivalsSeeEachPositionOfAStray`. The pool must witness holders |
 | Time with three providers up | Price; listed | Freeing sky late keeps three wrong clocks from freeing it early. `AClockThatRestartsFastHoldsUpItsRivals`, `ThreeMachinesThatSleepLeaveThePresentBehind` |
 | When a hazard begins and ends | Restored in part (gate); price | An activated flight is warned of a drone that lingers. A hazard is renewed at half its life, so five minutes are what is sure |
 | Far and rough positions; higher priorities | Restored (gate) | Both keep their sky. The design has always let a higher priority in |
 | Operators' limits after a node dies | Listed; price | `ADeadNodesHoldRefusesFilingsNearALimit`. An emergency may pass the limit, so that it need not wait |
 | Plans with over 1 s of search | Price | They could not finish in a request. [A 400](doubtful-files.md) replaced a 429 for ever |
-| Windows behind a drone's place | Price | Nobody knows when a place will be freed. The delay is at most 5 s longer |
+| Windows behind a drone's place | Restored (gate) | [The block moves in steps](bug-window-is-late-behind-a-place.md) for every request alike |
 | A report ends a silent flight's `contingent` | Price | Only silence had caused it. A declaration still stands |
 | How often a flight gives back | Price | Sky is kept for as long as a report on its way may need it |
 | `undone` on a declaration that stands | Restored in part (gate); price | A node that starts from a snapshot can now tell. One that cannot prove it asks for a repeat, and does not guess |
