@@ -47,7 +47,7 @@ func (s *street) flyWithAStop(ctx context.Context, round int, j *journal) error 
 		_, err = home.Activate(ctx, id)
 	}
 	if err != nil {
-		return nil //nolint:nilerr // Other parts judge refusals.
+		return nil // Other parts judge refusals.
 	}
 
 	ctx, cancel := context.WithCancel(ctx)

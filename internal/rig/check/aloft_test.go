@@ -326,6 +326,13 @@ var skyFaults = []fault{
 		time.Sleep(time.Minute)
 		s.refuseActivationAtPad(1)
 	}},
+	{"a repeated report puts a landed drone back in the air", Conformance, func(s *script) {
+		s.launch(hovering)
+		s.options.Certifying = outage("")
+		time.Sleep(40 * time.Second)
+		s.report(0, inside, parked)
+		s.report(2, pick(s, object{"conforming": false, "state": stateActivated}, outside), object{"time": time.Now().Add(-30 * time.Second)})
+	}},
 	{"a late report is judged by the present", Conformance, func(s *script) {
 		s.launch(onward)
 		time.Sleep(time.Minute)

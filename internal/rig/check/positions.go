@@ -96,9 +96,11 @@ func (r *report) widened(radiusM float64) volume {
 
 // mayFollow reports whether r can be true of a drone that was where an earlier report says.
 func (r *report) mayFollow(earlier *report) bool {
-	apartM := distanceM(newSolid(&r.At, nil).points[0], newSolid(&earlier.At, nil).points[0])
-	apartM = math.Hypot(apartM, r.At.FloorM-earlier.At.FloorM)
-	return !r.NoFix && apartM <= jumpM+jumpMS*float64(r.Dated-earlier.Dated)/1e6
+	return !r.NoFix && r.apartM(earlier) <= jumpM+jumpMS*float64(r.Dated-earlier.Dated)/1e6
+}
+
+func (r *report) apartM(other *report) float64 {
+	return math.Hypot(distanceM(newSolid(&r.At, nil).points[0], newSolid(&other.At, nil).points[0]), r.At.FloorM-other.At.FloorM)
 }
 
 // judgeConformance checks the answers to a flight's reports, which are in the order of their dates.
@@ -136,6 +138,7 @@ func (w *worker) judgeReportOrder(f *flight) {
 	if w.Declared {
 		return
 	}
+	w.judgeLateReports(f)
 	for i, r := range f.reports {
 		if !r.Answered || !r.Nominal {
 			continue
@@ -146,6 +149,34 @@ func (w *worker) judgeReportOrder(f *flight) {
 		}
 		if last != nil && last.Done < r.Sent && last.raisedAlarm() {
 			w.broke(Conformance, "the answer to %v\nforgets the later report %v, of %v", r, last, f.later(r.Done))
+		}
+	}
+}
+
+// judgeLateReports checks that a flight stays activated while each of its reports from the air has come after a later landing.
+// A landing counts only as far as pool time has reached it, so it must be that much later, and made in a sound pool.
+func (w *worker) judgeLateReports(f *flight) {
+	const nearM = 500
+	isLate := func(r *report) bool {
+		return r.Dated+soundTrail < r.Sent && slices.ContainsFunc(f.reports, func(landing *report) bool {
+			switch {
+			case !landing.Grounded, !landing.Answered, landing.Done >= r.Sent:
+				return false
+			case landing.Dated <= r.Dated+soundTrail, !within(w.options.Certifying, "", span{landing.Sent, r.Done}):
+				return false
+			}
+			return r.apartM(landing) < nearM
+		})
+	}
+	tookOff := forever
+	for _, r := range f.reports {
+		if !r.Grounded && r.Sent < tookOff && !isLate(r) {
+			tookOff = r.Sent
+		}
+	}
+	for _, r := range f.reports {
+		if isAlarm := r.Answered && !r.Nominal; isAlarm && !r.Grounded && r.Done < tookOff {
+			w.broke(Conformance, "a landed drone is put back in the air by %v, of %v", r, f.later(r.Done))
 		}
 	}
 }

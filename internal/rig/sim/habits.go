@@ -56,6 +56,9 @@ func (r *radio) report(ctx context.Context) []client.Position {
 	defer func() { r.previous = at }()
 	switch t.habit {
 	case backlogged:
+		if r.previous.Time.IsZero() {
+			r.repeatEarlierHop(ctx, at)
+		}
 		older := shifted(at, oneOf(t.rng, 0.0002, 0.008), -t.reportEvery/2)
 		r.race(ctx, at, older)
 		r.send(ctx, shifted(older, 0, t.reportEvery/2-time.Millisecond))
@@ -100,6 +103,15 @@ func (r *radio) report(ctx context.Context) []client.Position {
 func shifted(at client.Position, northDegrees float64, later time.Duration) client.Position {
 	at.Point[1], at.Time = at.Point[1]+northDegrees, at.Time.Add(later)
 	return at
+}
+
+// repeatEarlierHop says that the drone was on the ground just before a position, and then twice sends a stray report from long before that.
+func (r *radio) repeatEarlierHop(ctx context.Context, at client.Position) {
+	landed := shifted(at, 0, -time.Second)
+	landed.Status = client.StatusGround
+	r.send(ctx, landed)
+	hop := shifted(at, 0.002, -30*time.Second)
+	r.race(ctx, hop, hop)
 }
 
 // race sends two reports at once, and the second of them to the flight's home.
