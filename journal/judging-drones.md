@@ -54,3 +54,17 @@ The hub of `bench deliveries` was flown for 20 minutes in real time (`--scale 0.
 Two fixes had loosened the checker. It took 200 or 409 for any activation after a change, and it did not judge a report from a replaced plan. It now demands 409 under a higher priority unless the drone may be in the air, and 200 if it surely is. A report must conform if the plan of its date held it, and stayed for 2 s more, which allows for a node's wrong clock. It also judges rough reports, heights above a given ground, and a stray's latest report that raises no alarm. Each has a planted fault.
 
 It still cannot place a height above the provider's tiles or the built-in sea level, which the load never sends. Any later report still ends its watch on a position over 5 km from the plan.
+
+## Faults that were planted in the product
+
+Each was built into the program, for one fault run of 20 s with seed 7.
+
+| Planted | Caught as |
+|---|---|
+| A stray's later reports are not logged, so an older one withdraws its hazard | conformance |
+| An older report frees a later place | conformance, keeps its sky |
+| A repeated report puts a landed drone back | Nothing, at first. The load now sends such reports, and a new rule catches it as conformance, in a pool that is sound |
+| Reports in bulk are dated anew | conformance, keeps its sky |
+| The bridge ends a flight at its stop | bridged flight |
+
+The fourth was planted at the node. The checker sees only what a client sends, so the Go client's own dating has a unit test.
