@@ -139,14 +139,14 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return refuse(err)
 	}
-	v, err := a.verdict(ctx)
+	v, err := a.meteredVerdict(ctx, c)
 	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, len(r.Details))
 	releaseFiled()
 	if err != nil {
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
-		if err := a.noteRefusal(ctx, c, t.Lineage, v); err != nil {
+		if err := a.noteRefusal(ctx, t.Lineage, v); err != nil {
 			return nil, false, err
 		}
 		if len(a.inTheWay) > 0 {
@@ -223,6 +223,8 @@ type filing struct {
 	record records.Record
 	commit index.Commit
 	saving *book.Pending // the latest attempt's draft, unless that is known to be saved
+	// draftsSaved counts the drafts that its attempts have sent to the book.
+	draftsSaved int
 	// replaces says that the request is a change.
 	replaces bool
 	// ofAnyVersion is the request, if it keeps the details of whichever version it replaces.
@@ -308,7 +310,9 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	commit.Basis, commit.ArchivedThrough = basis, watermark
 	txn := a.draft()
 	txn.Urgent = commit.Priority > 0
-	a.saving, err = p.book.Submit(txn)
+	if a.saving, err = p.book.Submit(txn); err == nil {
+		a.draftsSaved++
+	}
 	if err == nil && a.needsDraftFirst() {
 		err, a.saving = a.saving.Wait(ctx), nil
 	}

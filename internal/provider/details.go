@@ -12,9 +12,11 @@ package provider
 
 import (
 	"context"
+	"math"
 
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -47,6 +49,29 @@ func (a *filing) draft() book.Txn {
 		return book.Txn{Puts: records.KeepName(a.commit.ID, a.record.Name)}
 	}
 	return records.Draft{ID: a.commit.ID, Fingerprint: a.commit.Fingerprint, Basis: a.commit.Basis}.Save(a.record)
+}
+
+// meteredVerdict is verdict, within the room that a caller has for drafts that come to nothing.
+func (a *filing) meteredVerdict(ctx context.Context, c Caller) (*index.Verdict, error) {
+	drafts := usage.Drafts{Commit: &a.commit, DetailsBytes: len(a.record.Details)}
+	if err := a.p.Usage.AdmitDrafts(c, drafts, func() bool { return a.seemsClear(ctx) }); err != nil {
+		return nil, err
+	}
+	v, err := a.verdict(ctx)
+	drafts.Saved = a.draftsSaved
+	a.p.Usage.CountDrafts(ctx, c, drafts, v, a.p.log.IsCertified(math.MaxUint64))
+	return v, err
+}
+
+// seemsClear reports whether the filing is a repeat, or passes a dry run.
+// A dry run fences no earlier try, so its refusal is never the filing's answer.
+func (a *filing) seemsClear(ctx context.Context) bool {
+	if e := a.p.index.Get(a.commit.ID); e != nil && a.commit.Repeats(e) {
+		return true
+	}
+	trial := a.commit
+	v, err := a.p.dryRun(ctx, &trial)
+	return err == nil && v.Outcome == index.Done
 }
 
 // needsDraftFirst reports whether the flight would lack its name or details, if its commit landed and its draft did not.

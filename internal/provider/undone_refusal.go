@@ -18,13 +18,12 @@ import (
 )
 
 // noteRefusal comes before the answer to a filing that the index has refused in a lineage.
-func (a *filing) noteRefusal(ctx context.Context, c Caller, lineage Lineage, v *index.Verdict) error {
+func (a *filing) noteRefusal(ctx context.Context, lineage Lineage, v *index.Verdict) error {
 	p := a.p
 	e := p.index.Get(a.commit.ID)
 	if p.log.IsCertified(math.MaxUint64) {
 		return nil
 	}
-	p.Usage.CountRefusedDraft(c, len(a.record.Details))
 	if e == nil || !a.replaces || v.Outcome != index.Refused {
 		return nil
 	}

@@ -200,7 +200,7 @@ func (m *Meter) CountFiled(ctx context.Context, c access.Caller, v *index.Verdic
 	switch {
 	case c.Limits.FiledMiBPerDay == 0:
 		return
-	case v != nil && (v.Outcome == index.Created || v.Outcome == index.Done):
+	case clears(v):
 		stored = v.Entry.StoredBytes()
 	case attempts.MayStillLand(ctx):
 		stored = index.Stored(plan)
@@ -211,11 +211,4 @@ func (m *Meter) CountFiled(ctx context.Context, c access.Caller, v *index.Verdic
 		return
 	}
 	m.tally.filed.add(c, recordBytes+int(stored)+detailsBytes)
-}
-
-// CountRefusedDraft counts a refused filing whose draft stays in the book until the pool certifies again, which may take days.
-func (m *Meter) CountRefusedDraft(c access.Caller, detailsBytes int) {
-	if c.Limits.FiledMiBPerDay != 0 {
-		m.tally.filed.add(c, draftBytes+detailsBytes)
-	}
 }

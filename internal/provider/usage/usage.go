@@ -89,6 +89,7 @@ type tally struct {
 	astray map[string]int64
 
 	filed filed
+	waste waste
 }
 
 // set replaces one flight's usage. The caller holds mu.
@@ -173,11 +174,13 @@ func (m *Meter) Start(ctx context.Context, duties *attempts.Duties) (stop func()
 	u := &m.tally
 	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, m.Counts
 	u.astray, u.filed.underWay = map[string]int64{}, map[string]int64{}
+	u.waste.drainedAt = map[waster]time.Time{}
 	unobserve := m.index.Observe(&u.stale)
 	unwatch := m.records.WatchNames(u.stale.name, u.stale.addAll)
 	unwatchHolds := m.watchHolds()
 	duties.Every(ctx, recountInterval, func() { m.withTally(func(*tally) {}); m.dropHolds() })
 	duties.Every(ctx, filedInterval, func() { m.saveFiled(ctx) })
+	duties.Every(ctx, wasteRoom, u.waste.forgetDrained)
 	return func() { m.leaveStanding(); unobserve(); unwatch(); unwatchHolds() }
 }
 
