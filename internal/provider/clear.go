@@ -129,19 +129,14 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		}
 	}
 	ownSeal := a.commit.Seal
-	release, err := p.Usage.CountFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
+	release, err := p.Usage.CountFiling(ctx, c, id, r.Priority, len(r.Details), a.commit.Plans()...)
 	if err == nil {
 		defer release()
 	} else if e := p.index.Get(id); e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
 		return refuse(err)
 	}
-	releaseFiled, err := p.Usage.HoldFiled(ctx, c, &a.commit, len(r.Details))
-	if err != nil {
-		return refuse(err)
-	}
 	v, err := a.meteredVerdict(ctx, c)
 	p.Usage.CountFiled(ctx, c, v, r.Plan, r.Alternatives, len(r.Details))
-	releaseFiled()
 	if err != nil {
 		return nil, false, err
 	}

@@ -51,7 +51,7 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 	}
 	if v.Outcome == index.Done { // What blocks a plan is worth knowing even to one who may not file it.
 		err := p.Usage.CheckFiling(ctx, c, commit.ID, commit.Priority, commit.Plans()...)
-		if err = cmp.Or(err, p.Usage.RefuseOverFiled(ctx, c, commit), p.refuseOverQuota(v, commit)); err != nil {
+		if err = cmp.Or(err, p.refuseOverQuota(v, commit)); err != nil {
 			return nil, err
 		}
 	}

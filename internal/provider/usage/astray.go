@@ -33,7 +33,7 @@ func shareOf(e *index.Entry) (_ share, astray int64) {
 	if e.Source == index.FromStandard && e.State >= index.Nonconforming {
 		return share{bytes: e.StoredBytes()}, e.HeldM2Hours()
 	}
-	return share{1, e.HeldM2Hours(), e.StoredBytes()}, 0
+	return share{flights: 1, m2Hours: e.HeldM2Hours(), bytes: e.StoredBytes()}, 0
 }
 
 // CountOffNominal is CountIntent for a Nonconforming or Contingent one. It needs no majority

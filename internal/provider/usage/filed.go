@@ -5,12 +5,14 @@ package usage
 // Every plan that is cleared stays in its flight's timeline, and the details with the closed flight,
 // for the whole retention period. No limit on live flights counts those. So each node adds what it
 // has cleared for an operator to a count in the book, which drains at the operator's limit a day.
+//
+// Until then a filing counts by its hold (holds.go). That part of a hold has a life of its own: it is settled
+// only after the count has been saved, so no node can see a moment in which the filing is in neither.
 
 import (
 	"context"
 	"encoding/json"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,16 +34,21 @@ const draftBytes = 256
 // filedPrefix and an operator's name hold its draining, as JSON.
 const filedPrefix = "u1"
 
-// filedInterval is how often a node adds its own counts to the book's.
+// settledKey holds the keys of the holds that the latest count has replaced, for the book's watchers.
+const settledKey = holdsPrefix + "s"
+
+// filedInterval is how often a node adds its own counts to the book's, if no hold waits for that.
 const filedInterval = time.Second
 
 // filed is what this node has cleared for each operator, and not yet added to the book. It is safe for concurrent use.
 type filed struct {
 	mu      sync.Mutex
 	unsaved map[string]draining
-	// underWay is the most that each operator's filings at this node may yet add. It needs holding, which is taken before mu.
-	underWay map[string]int64
-	holding  sync.Mutex
+	// finished has the keys of holds whose filings have all been counted, which the book has yet to be told.
+	finished []string
+	triedAt  time.Time
+	// saving has room for the one call of saveFiled that may run.
+	saving chan struct{}
 }
 
 type draining struct {
@@ -74,13 +81,34 @@ func (f *filed) add(c access.Caller, bytes int) draining {
 	return f.unsaved[c.Operator]
 }
 
-// saveFiled adds this node's counts to the book's. One whose write gets no answer may be added twice.
-func (m *Meter) saveFiled(ctx context.Context) {
+// finish notes that no more filings will be counted for some holds.
+func (f *filed) finish(keys ...string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.finished = append(f.finished, keys...)
+}
+
+func (f *filed) isDue() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.finished) > 0 || len(f.unsaved) > 0 && time.Since(f.triedAt) >= filedInterval
+}
+
+// saveFiled adds this node's counts to the book's, and settles the holds that stood for them.
+// A count whose write gets no answer may be added twice, and its holds are left to lapse. It returns the last word that it sent, or nil.
+func (m *Meter) saveFiled(ctx context.Context) (sent *book.Pending) {
 	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
 	f := &m.tally.filed
+	select {
+	case f.saving <- struct{}{}:
+		defer func() { <-f.saving }()
+	case <-ctx.Done():
+		return nil
+	}
 	f.mu.Lock()
-	unsaved := maps.Clone(f.unsaved)
+	unsaved, finished := maps.Clone(f.unsaved), f.finished
+	f.finished, f.triedAt = nil, time.Now()
 	f.mu.Unlock()
 	for operators := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), records.BatchRecords) {
 		err := m.logs.RetryBook(ctx, func() (txn book.Txn, _ error) {
@@ -98,7 +126,7 @@ func (m *Meter) saveFiled(ctx context.Context) {
 			return txn, nil
 		})
 		if err != nil {
-			return
+			return nil
 		}
 		f.mu.Lock()
 		for _, operator := range operators {
@@ -110,88 +138,35 @@ func (m *Meter) saveFiled(ctx context.Context) {
 		}
 		f.mu.Unlock()
 	}
+	for keys := range slices.Chunk(finished, releaseBatch) {
+		value, _ := json.Marshal(keys)
+		sent, _ = m.book.Submit(book.Txn{Puts: []book.Put{{Key: settledKey, Value: value}}, Urgent: true})
+	}
+	return sent
 }
 
-// RefuseOverFiled is a dry run of HoldFiled.
-func (m *Meter) RefuseOverFiled(ctx context.Context, c access.Caller, commit *index.Commit) error {
-	return m.holdFiled(ctx, c, commit, 0)
-}
-
-// HoldFiled refuses a commit of an operator that has filed its limit, or else counts it
-// until release is called. That must follow CountFiled.
-func (m *Meter) HoldFiled(ctx context.Context, c access.Caller, commit *index.Commit, detailsBytes int) (release func(), _ error) {
-	if c.Limits.FiledMiBPerDay == 0 {
-		return func() {}, nil
-	}
-	var asked int64
-	for _, plan := range commit.Plans() {
-		asked = max(asked, recordBytes+index.Stored(plan)+int64(detailsBytes))
-	}
-	if err := m.holdFiled(ctx, c, commit, asked); err != nil {
-		return nil, err
-	}
-	return func() { m.tally.filed.release(c.Operator, asked) }, nil
-}
-
-// holdFiled waits a little for the outcomes of other filings, if only those stand in a commit's way.
-func (m *Meter) holdFiled(ctx context.Context, c access.Caller, commit *index.Commit, asked int64) error {
-	limit := int64(c.Limits.FiledMiBPerDay) << 20
-	if limit == 0 {
-		return nil
-	}
-	if _, held, err := m.holdWithin(limit, c, asked); held || err != nil {
-		return err
-	}
-	if err := m.logs.Fresh(ctx); err != nil {
-		return err
-	}
-	for began := time.Now(); ; attempts.Pause(ctx, 10*time.Millisecond) {
-		allowed := m.filedAllowance(limit, commit)
-		count, held, err := m.holdWithin(allowed, c, asked)
-		switch {
-		case held, err != nil:
-			return err
-		case count > allowed, time.Since(began) >= holdPatience, ctx.Err() != nil:
-			return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
-		}
-	}
-}
-
-// filedAllowance gives a drone in the air the same room beyond a limit as an emergency. A repeat adds nothing, so it is never refused.
-func (m *Meter) filedAllowance(limit int64, commit *index.Commit) int64 {
-	switch e := m.index.Get(commit.ID); {
-	case e != nil && commit.Repeats(e):
-		return math.MaxInt64
-	case e != nil && e.InAir(m.proposer.Time()):
-		return index.Allowance(limit, 1)
-	}
-	return index.Allowance(limit, commit.Priority)
-}
-
-// holdWithin counts more bytes as under way, unless the caller's count and those under way already pass what is allowed.
-func (m *Meter) holdWithin(allowed int64, c access.Caller, asked int64) (count int64, held bool, _ error) {
-	f := &m.tally.filed
-	f.holding.Lock()
-	defer f.holding.Unlock()
+// filedBy returns a caller's count, without its holds.
+func (m *Meter) filedBy(c access.Caller) (int64, error) {
 	// The unsaved bytes are read first, so that none passes unseen from there to the book.
-	unsaved, saved := f.add(c, 0), draining{}
-	if err := m.logs.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
-		return 0, false, err
-	}
-	count = int64(saved.plus(unsaved, m.proposer.Time()).Bytes)
-	held = count+f.underWay[c.Operator] <= allowed
-	if held && asked > 0 {
-		f.underWay[c.Operator] += asked
-	}
-	return count, held, nil
+	unsaved, saved := m.tally.filed.add(c, 0), draining{}
+	err := m.logs.ReadJSON(filedPrefix+c.Operator, &saved)
+	return int64(saved.plus(unsaved, m.proposer.Time()).Bytes), err
 }
 
-func (f *filed) release(operator string, bytes int64) {
-	f.holding.Lock()
-	defer f.holding.Unlock()
-	if f.underWay[operator] -= bytes; f.underWay[operator] == 0 {
-		delete(f.underWay, operator)
+// checkFiled refuses a filing whose operator is past its limit already, counting some bytes that are under way.
+// A drone in the air has the same room beyond the limit as an emergency.
+func (m *Meter) checkFiled(c access.Caller, id index.ID, priority int, underWay int64) error {
+	count, err := m.filedBy(c)
+	if err != nil {
+		return err
 	}
+	if m.isInAir(id) {
+		priority = 1
+	}
+	if count+underWay > index.Allowance(int64(c.Limits.FiledMiBPerDay)<<20, priority) {
+		return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
+	}
+	return nil
 }
 
 // CountFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.

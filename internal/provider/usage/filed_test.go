@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -157,8 +156,27 @@ func TestFilingsThatAreUnderWayCountAgainstWhatMayBeFiledInADay(t *testing.T) {
 	})
 }
 
-func TestKnownIssueABurstAtSeveralNodesPassesTheDailyLimit(t *testing.T) {
-	var cleared int
-	inPool(t, twoNodes, func(w world) { cleared = w.fileAtOnce(mayFileOneMiB, w.Node("alpha-1"), w.Node("alpha-2")) })
-	known.Issue(t, cleared <= 1<<20+64<<10, "each node clears what is left of the limit")
+func TestABurstAtSeveralNodesKeepsToTheDailyLimit(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		require.InDelta(w, 1<<20, w.fileAtOnce(mayFileOneMiB, w.Node("alpha-1"), w.Node("alpha-2")), 64<<10)
+	})
+}
+
+// Filings of this size draw on standing holds, until the limit is near.
+func TestSmallFilingsAtSeveralNodesReachTheDailyLimitAndNoMore(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		nodes, details := []*node{w.Node("alpha-1"), w.Node("alpha-2")}, fmt.Appendf(nil, `{"a":"%06000d"}`, 0)
+		each := 1024 + int(index.Stored(w.slot(0).Plan)) + len(details)
+		cleared := 0
+		for i := range 200 {
+			r := w.slot(i)
+			r.Details = details
+			if _, _, err := nodes[i%2].File(w.asked(), mayFileOneMiB, fmt.Sprint(i), r); err == nil {
+				cleared++
+			} else {
+				w.fails(http.StatusForbidden, err)
+			}
+		}
+		require.InDelta(w, 1<<20/each+1, cleared, 1)
+	})
 }

@@ -42,6 +42,7 @@ type holdRecord struct {
 	ID       index.ID `json:"reservation"`
 	M2Hours  int64    `json:"m2_hours"`
 	Bytes    int64    `json:"bytes"`
+	Filed    int64    `json:"filed,omitempty"`
 	// Flights is set in a standing hold, which has no ID.
 	Flights int64 `json:"flights,omitempty"`
 	// At is no earlier than when it was asked for. It is 0 in a hold of release 89deb96.
@@ -50,7 +51,7 @@ type holdRecord struct {
 
 func (r holdRecord) isStanding() bool { return r.Flights > 0 }
 
-func (r holdRecord) share() share { return share{max(r.Flights, 1), r.M2Hours, r.Bytes} }
+func (r holdRecord) share() share { return share{max(r.Flights, 1), r.M2Hours, r.Bytes, r.Filed} }
 
 // saving returns the transaction that saves a hold, with its date.
 func (m *Meter) saving(key string, r holdRecord, urgent bool) book.Txn {
@@ -68,7 +69,7 @@ type holdRelease struct {
 	Seq uint64 `json:"seq"`
 }
 
-// hold is a holdRecord as this node knows it.
+// hold is a holdRecord as this node knows it. Its Filed is 0 once it has been settled.
 type hold struct {
 	holdRecord
 	// turn rises in the book's order. It is 0 if that is not known, which puts it before all others.
@@ -160,6 +161,10 @@ func (m *Meter) watchHolds() (stop func()) {
 		case strings.HasPrefix(e.Key, holdPrefix):
 			h.turns++
 			h.add(e.Key, e.Value, h.turns)
+		case e.Key == settledKey:
+			var keys []string
+			_ = json.Unmarshal(e.Value, &keys) // A hold that is not settled lapses.
+			h.settle(keys)
 		case json.Unmarshal(e.Value, &release) == nil:
 			h.release(release)
 		}
@@ -196,9 +201,31 @@ func (h *holds) release(r holdRelease) {
 	}
 }
 
+// settle stops counting some holds against the daily limit. It needs mu.
+func (h *holds) settle(keys []string) {
+	for _, key := range keys {
+		if held, known := h.byKey[key]; known {
+			h.byOperator[held.Operator].sum.filed -= held.Filed
+			held.Filed, h.changed = 0, true
+		}
+	}
+}
+
+// settleHolds is for holds whose filings have all been counted. Other nodes settle them once the book has that count.
+func (m *Meter) settleHolds(keys ...string) {
+	h := &m.tally.holds
+	h.mu.Lock()
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return h.byKey[key] != nil && h.byKey[key].Filed == 0 })
+	h.settle(keys)
+	h.mu.Unlock()
+	m.tally.filed.finish(keys...)
+}
+
 // underWay is what some holds ask for.
 type underWay struct {
 	byFlight map[index.ID]share
+	// filed is the sum for byFlight, since every change of one flight counts.
+	filed    int64
 	standing share
 }
 
@@ -225,12 +252,18 @@ func (h *holds) asked(operator string, seq uint64, counts func(key string, held 
 		return asked
 	}
 	for key, held := range of.byKey {
-		switch {
-		case held.shownBy(seq), !counts(key, held):
-		case held.isStanding():
-			asked.standing = asked.standing.plus(held.share(), +1)
-		default:
-			asked.byFlight[held.ID] = asked.byFlight[held.ID].atLeast(held.share())
+		if !counts(key, held) {
+			continue
+		}
+		left := held.share()
+		if held.shownBy(seq) {
+			left = share{filed: held.Filed}
+		}
+		if held.isStanding() {
+			asked.standing = asked.standing.plus(left, +1)
+		} else {
+			asked.byFlight[held.ID] = asked.byFlight[held.ID].atLeast(left)
+			asked.filed += left.filed
 		}
 	}
 	return asked
@@ -274,7 +307,7 @@ func (m *Meter) dropHolds() {
 		if lapsed && held.releasedAt == 0 {
 			done = append(done, key)
 		}
-		if lapsed || held.shownBy(seq) {
+		if lapsed || held.shownBy(seq) && held.Filed == 0 {
 			h.forget(key, held)
 		} else if held.releasedAt != 0 {
 			h.changed = true
@@ -299,6 +332,7 @@ func (m *Meter) releaseHolds(keys ...string) *book.Pending {
 		h.mu.Unlock()
 	}
 	sent, _ := m.book.Submit(txn)
+	m.settleHolds(keys...)
 	return sent
 }
 
@@ -306,12 +340,14 @@ func (m *Meter) releaseHolds(keys ...string) *book.Pending {
 // If the filing may still land by then, its hold is left to lapse.
 func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, priority int, asked share) (release func(), err error) {
 	key := holdPrefix + rand.Text()
-	saved, err := m.book.Submit(m.saving(key, holdRecord{Operator: c.Operator, ID: id, M2Hours: asked.m2Hours, Bytes: asked.bytes}, priority > 0))
+	saved, err := m.book.Submit(m.saving(key, holdRecord{Operator: c.Operator, ID: id, M2Hours: asked.m2Hours, Bytes: asked.bytes, Filed: asked.filed}, priority > 0))
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	release = func() {
-		if !attempts.MayStillLand(ctx) {
+		if attempts.MayStillLand(ctx) {
+			m.settleHolds(key)
+		} else {
 			m.releaseHolds(key)
 		}
 	}
@@ -337,7 +373,7 @@ func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, prio
 			fresh, err = true, m.logs.Fresh(ctx)
 		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, underWay{}) == nil:
 			err = nil
-		case m.checkLimits(c, id, priority, asked, underWay{byFlight: others.byFlight}) == nil:
+		case m.checkLimits(c, id, priority, asked, underWay{byFlight: others.byFlight, filed: others.filed}) == nil:
 			if priority > 0 || m.isInAir(id) { // These cannot wait for a dead node's hold to lapse.
 				return release, nil
 			}

@@ -15,12 +15,12 @@ import (
 
 // CountFiling counts a filing against its operator's limits until release is called, or
 // refuses it. It may take the operator no further past a limit than it already is.
-func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
-	return m.countWithin(ctx, c, c.Limits, id, priority, plans)
+func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, priority, detailsBytes int, plans ...*geo.Plan) (release func(), err error) {
+	return m.countWithin(ctx, c, c.Limits, id, priority, detailsBytes, plans)
 }
 
 // countWithin is CountFiling for a filing that only some of its caller's limits may bind.
-func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority int, plans []*geo.Plan) (release func(), err error) {
+func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority, detailsBytes int, plans []*geo.Plan) (release func(), err error) {
 	isSpared := binding != c.Limits
 	c.Limits = binding
 	asked, err := m.weighFiling(ctx, c, id, priority, plans)
@@ -28,6 +28,9 @@ func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client
 		return nil, err
 	} else if c.Limits == (client.Limits{}) {
 		return func() {}, nil
+	}
+	if asked.filed > 0 {
+		asked.filed += int64(detailsBytes)
 	}
 	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
 	if err := m.proposer.AwaitPresent(ctx); err != nil {
@@ -67,6 +70,9 @@ func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, p
 			}
 		}
 		asked = asked.atLeast(share{m2Hours: m2Hours, bytes: index.Stored(plan)})
+	}
+	if c.Limits.FiledMiBPerDay > 0 {
+		asked.filed = recordBytes + asked.bytes
 	}
 	if m.checkLimits(c, id, priority, asked, underWay{}) != nil {
 		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
@@ -125,6 +131,9 @@ func (m *Meter) checkLimits(c access.Caller, id index.ID, priority int, asked sh
 			err = OverLimit("stored_mib", c.Limits.StoredMiB)
 		}
 	})
+	if err == nil && asked.filed > 0 {
+		err = m.checkFiled(c, id, priority, others.filed+others.standing.filed)
+	}
 	return err
 }
 

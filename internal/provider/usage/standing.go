@@ -13,6 +13,7 @@ package usage
 // an emergency or a drone in the air takes that room all the same.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -82,7 +83,7 @@ func partOf(l client.Limits, numerator, denominator int64) share {
 		}
 		return limit * numerator / denominator
 	}
-	return share{part(int64(l.Flights)), part(int64(l.HeldKm2Hours) * 1e6), part(int64(l.StoredMiB) << 20)}
+	return share{part(int64(l.Flights)), part(int64(l.HeldKm2Hours) * 1e6), part(int64(l.StoredMiB) << 20), int64(l.FiledMiBPerDay) << 20 * numerator / denominator}
 }
 
 // isFarFromLimits reports whether a caller's live flights and all of its holds leave a quarter of each limit free.
@@ -95,6 +96,13 @@ func (m *Meter) isFarFromLimits(c access.Caller) (far bool) {
 		held = held.plus(u.byOperator[c.Operator], +1)
 		held.m2Hours += u.astray[c.Operator] + u.holds.astrayWith(&astrayHold{operator: c.Operator}).m2Hours
 	})
+	if c.Limits.FiledMiBPerDay == 0 {
+		held.filed = 0
+	} else if count, err := m.filedBy(c); err == nil {
+		held.filed += count
+	} else {
+		return false
+	}
 	return partOf(c.Limits, 3, 4).covers(held)
 }
 
@@ -154,7 +162,7 @@ func (m *Meter) renewStanding(c access.Caller) *standingHold {
 	next := &standingHold{key: holdPrefix + rand.Text(), asked: time.Now(), settled: make(chan struct{}), left: size}
 	h.standing[c.Operator] = append(own, next)
 	h.mu.Unlock()
-	record := holdRecord{Operator: c.Operator, Flights: size.flights, M2Hours: size.m2Hours, Bytes: size.bytes}
+	record := holdRecord{Operator: c.Operator, Flights: size.flights, M2Hours: size.m2Hours, Bytes: size.bytes, Filed: size.filed}
 	if _, err := m.book.Submit(m.saving(next.key, record, true)); err != nil { // An emergency may come to wait for it.
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -237,7 +245,7 @@ func (m *Meter) leaveStanding() {
 	for keys := range slices.Chunk(m.tally.holds.spentStanding(true), releaseBatch) {
 		last = m.releaseHolds(keys...)
 	}
-	if last != nil {
+	if last = cmp.Or(m.saveFiled(attempts.AsDuty(ctx)), last); last != nil {
 		_ = last.Wait(ctx)
 	}
 }

@@ -71,7 +71,8 @@ func (m *Meter) countIntent(ctx context.Context, c access.Caller, binding client
 	if anothers() {
 		id = index.ID(uuid.New()) // The write is granted only if that entry has gone, and then it is a new one.
 	}
-	return m.countWithin(ctx, c, binding, id, priority, []*geo.Plan{plan})
+	c.Limits.FiledMiBPerDay, binding.FiledMiBPerDay = 0, 0 // The book keeps nothing of an intent.
+	return m.countWithin(ctx, c, binding, id, priority, 0, []*geo.Plan{plan})
 }
 
 // OperatorOfIntent returns the operator of one of this provider's standard intents, or "".

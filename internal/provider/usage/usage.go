@@ -54,16 +54,20 @@ func New(proposer *attempts.Proposer, b *book.Book, pair *logs.Pair, operators O
 }
 
 // share is what one flight counts for, or several.
-type share struct{ flights, m2Hours, bytes int64 }
+type share struct {
+	flights, m2Hours, bytes int64
+	// filed is the most that a filing may add to its operator's daily count. It is 0 for a live flight, and if there is no such limit.
+	filed int64
+}
 
 func (s share) plus(t share, sign int64) share {
-	return share{s.flights + sign*t.flights, s.m2Hours + sign*t.m2Hours, s.bytes + sign*t.bytes}
+	return share{s.flights + sign*t.flights, s.m2Hours + sign*t.m2Hours, s.bytes + sign*t.bytes, s.filed + sign*t.filed}
 }
 
 func (s share) covers(t share) bool { return s.atLeast(t) == s }
 
 func (s share) atLeast(t share) share {
-	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours), max(s.bytes, t.bytes)}
+	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours), max(s.bytes, t.bytes), max(s.filed, t.filed)}
 }
 
 // flightUsage is what one live flight counts for.
@@ -173,13 +177,17 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 func (m *Meter) Start(ctx context.Context, duties *attempts.Duties) (stop func()) {
 	u := &m.tally
 	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, m.Counts
-	u.astray, u.filed.underWay = map[string]int64{}, map[string]int64{}
+	u.astray, u.filed.saving = map[string]int64{}, make(chan struct{}, 1)
 	u.waste.drainedAt = map[waster]time.Time{}
 	unobserve := m.index.Observe(&u.stale)
 	unwatch := m.records.WatchNames(u.stale.name, u.stale.addAll)
 	unwatchHolds := m.watchHolds()
 	duties.Every(ctx, recountInterval, func() { m.withTally(func(*tally) {}); m.dropHolds() })
-	duties.Every(ctx, filedInterval, func() { m.saveFiled(ctx) })
+	duties.Every(ctx, recountInterval, func() {
+		if u.filed.isDue() {
+			m.saveFiled(ctx)
+		}
+	})
 	duties.Every(ctx, wasteRoom, u.waste.forgetDrained)
 	return func() { m.leaveStanding(); unobserve(); unwatch(); unwatchHolds() }
 }
