@@ -13,7 +13,7 @@ A reading of the manual of 89deb96 found 48 places where it promised less than a
 | `certified` after dead providers are removed | Price | Too few providers cannot truly certify a removal. The forfeit must now be asked for |
 | A new plan that leaves its drone | Price | The drone keeps its place whatever the plan, and its next report brings a hazard |
 | Passes, credentials and subscriptions after a restore | Price; listed | Kept passes included revoked ones. An old pass still keeps its drone's place (gate). `ARestoreCutsEverySubscriptionShort` |
-| Restoring into a book that is in use | Listed | `ABookInUseCannotGetLostDetailsFromABackup` |
+| Restoring into a book that is in use | Restored for details | The index proves which details are current. Nothing proves that of any other record |
 | A book that lacks a node and the pool | Restored for revocations (gate); price | Other writes wait, since only the pool can witness a change of holders |
 | A book's durability beside a liar | Listed | `ALiarAndAnOldDiskBesideAnAbsentNodeLoseABooksWrites` |
 | A silent provider's seat | Listed | `RebootsSoonAfterAProviderHasGoneStopThePool`, `ASeatThatRebootsAsAProviderStopsLeavesFourUncertified` |

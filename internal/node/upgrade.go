@@ -21,6 +21,7 @@ func (n *node) openCensus() error {
 			log := n.indexLog.Status()
 			return log.Ready && !log.Voter
 		},
+		BookRuns: func() bool { return n.book.Available() == nil },
 	})
 	network.Listen(n.census.Hear, nil, nil)
 	return nil

@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -30,9 +31,9 @@ func TestKnownIssueARevocationIsLostWithTheBookAndEveryFolder(t *testing.T) {
 	known.Issue(t, refused, "a credential that was revoked since the backup is confirmed")
 }
 
-func TestKnownIssueARestoreGuessesHowAFlightClosed(t *testing.T) {
+func TestKnownIssueARestoreGuessesHowAForgottenFlightClosed(t *testing.T) {
 	var state index.State
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
 		a := w.Node("alpha-1")
 		w.file(a, operator, "f", w.request(inAlpha))
 		saved := w.backUp(a)
@@ -45,20 +46,22 @@ func TestKnownIssueARestoreGuessesHowAFlightClosed(t *testing.T) {
 	known.Issue(t, state == index.Ended, "a flight that flew and ended reads as cancelled")
 }
 
-// An open book that has lost records stands for one that --accept-loss has cut, or that was opened with no backup.
-func TestKnownIssueABookInUseCannotGetLostDetailsFromABackup(t *testing.T) {
-	var mended bool
+// A log that drops what it had certified stands for a successor.
+func TestKnownIssueASuccessorLosesACertifiedRawEntryUnflagged(t *testing.T) {
+	var flagged bool
 	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		w.file(a, operator, "f", w.request(inAlpha))
+		a, id := w.Node("alpha-1"), index.ID{1}
+		w.Weaken()
+		w.Certify()
+		_, _, err := a.Commit(w.ctx(), admin, id, w.here(0.01))
+		require.NoError(w, err)
 		saved := w.backUp(a)
-		w.cutBook(a)
-		require.NoError(w, a.Backups.Use(w.ctx()))
-		w.file(a, operator, "since", w.request(inCharlie))
-		if _, err := w.tryRestore(a, saved); err != nil {
-			require.ErrorIs(w, err, backup.ErrInUse)
-		}
-		mended = !w.read(a, "f").DetailsMissing
+		w.Undo()
+		w.foundBook(a)
+		w.restore(a, saved)
+		require.Nil(w, a.Index.Get(id))
+		flagged, err = a.Lineage().RawAnswers().Undone(w.ctx(), provider.Subject{Entry: id})
+		require.NoError(w, err)
 	})
-	known.Issue(t, mended, "a flight's details stay lost, although a backup has them")
+	known.Issue(t, flagged, "a certified reservation is gone, and does not read as undone")
 }

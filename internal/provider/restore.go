@@ -42,6 +42,21 @@ func (r restorer) FlightIDs(name records.Name) []index.ID {
 
 func (r restorer) Unsaved() []backup.Change { return r.steps.Unsaved() }
 
+func (r restorer) HeldSteps() []book.Put { return r.Timelines.Held() }
+
+func (restorer) Descends(e, was *index.Entry) bool { return descends(e, was) }
+
+func (r restorer) HasLost(e *index.Entry, v records.Version) (bool, error) {
+	if v.Fingerprint == (index.Fingerprint{}) { // It keeps only a name.
+		return false, nil
+	}
+	if v.Fingerprint != e.Fingerprint && !r.secret.Covers(e.ID, e.Fingerprint, v.Details) {
+		return false, nil
+	}
+	record, err := r.recordOf(e)
+	return record == nil && err == nil, err
+}
+
 func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err error) {
 	switch {
 	case slices.ContainsFunc(leftOutPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }):

@@ -115,11 +115,17 @@ func (g *Gate) allowsRestore(proof string) bool {
 	return backup != "" && g.provesKey(backup, signed)
 }
 
+// proofTime is the time by which proofs end. Pool time may lag after an outage, and the fast clocks of a majority
+// put the present ahead. So the present counts only as far as this node's own clock bears it out.
+func (g *Gate) proofTime() int64 {
+	return max(g.index.Now(), min(g.index.Present(), g.clock().UnixMicro()))
+}
+
 func (g *Gate) provesKey(backup, proof string) bool {
 	parts, pact := strings.SplitN(proof, ".", 1+keyProofKeys), g.index.Charter()
 	until, err := strconv.ParseInt(parts[0], 10, 64)
 	self := pact.Provider(g.id)
-	if err != nil || self == nil || until < time.UnixMicro(g.index.Present()).Unix() {
+	if err != nil || self == nil || until < time.UnixMicro(g.proofTime()).Unix() {
 		return false
 	}
 	return slices.ContainsFunc(parts[1:], func(text string) bool {

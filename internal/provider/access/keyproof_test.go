@@ -55,3 +55,22 @@ func TestANodeThatLagsWithoutItsBookTakesTheNewKeyAndNotTheReplacedOne(t *testin
 		})
 	}
 }
+
+func TestRivalsFastClocksEndNoProof(t *testing.T) {
+	inPool(t, options{Providers: 5}, func(w world) {
+		a := w.Node("alpha-1")
+		w.wait(5 * time.Second)
+		for _, rival := range []*node{w.Node("bravo-1"), w.Node("charlie-1"), w.Node("delta-1")} {
+			rival.Kill()
+			rival.SetClock(2 * time.Hour)
+			rival.Restart(w)
+		}
+		w.wait(10 * time.Second)
+		require.Greater(w, a.Index.Present(), time.Now().Add(time.Hour).UnixMicro())
+		require.LessOrEqual(w, a.Index.Now(), time.Now().UnixMicro())
+		for age, holds := range map[time.Duration]bool{0: true, 61 * time.Minute: false} {
+			_, err := a.AuthenticateForRestore(w.ctx(), access.NewRestoreProof("test", "alpha", []byte{1}, time.Now().Add(-age), providertest.Key("alpha")))
+			require.Equal(w, holds, err == nil, age)
+		}
+	})
+}

@@ -8,7 +8,8 @@
 //
 // The book serves nobody while it is filled (state.go). The last step replaces every pass and end secret,
 // retires the built-in credentials, and opens the book (restore.go). Flights are the one thing
-// that a restore can learn more of, since the index has moved on without the book (flights.go).
+// that a restore can learn more of, since the index has moved on without the book (flights.go), or lacks
+// some of their changes (undone.go). Their details are all that a book in use takes from a backup (details.go).
 package backup
 
 import (
@@ -30,6 +31,8 @@ const (
 	// entryPrefix and an id hold an entry of the index. The book has a flight's plan only once the
 	// flight has closed, so without these a flight that closed after the backup could not be read.
 	entryPrefix = extraPrefix + "1"
+	// heldPrefix and the key of a step hold one that the book had yet to get.
+	heldPrefix = extraPrefix + "2"
 	// poolPatience is how long a backup waits for the pool, which it can do without.
 	poolPatience = time.Second
 )
@@ -51,6 +54,12 @@ type Provider interface {
 	FlightIDs(records.Name) []index.ID
 	// Unsaved returns the changes of flights that this node has seen in the pool's log, and the book may lack.
 	Unsaved() []Change
+	// HeldSteps returns the records of the timelines' steps that the book may have yet to get.
+	HeldSteps() []book.Put
+	// Descends reports whether e is the same version of a flight as was, or followed from it.
+	Descends(e, was *index.Entry) bool
+	// HasLost reports whether v has the details of e, and the local book does not.
+	HasLost(e *index.Entry, v records.Version) (bool, error)
 	// Retention is how long a closed flight's records are kept.
 	Retention() time.Duration
 	// Event returns the record that tells the provider of a backup or a restore.
@@ -120,13 +129,26 @@ func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
 	entries := map[index.ID]*index.Entry{}
 	addFlights(entries, k.index, k.id)
+	held := map[string][]byte{} // So are the steps that are on their way to the book.
+	k.addHeld(held)
 	return k.book.Backup(ctx, k.owner(), func() []book.Put {
 		if stale == nil {
 			_ = freshen() // If the pool has just stopped, this node's copy must do.
 		}
 		addFlights(entries, k.index, k.id)
-		return entryRecords(entries)
+		k.addHeld(held)
+		extra := entryRecords(entries)
+		for key, value := range held {
+			extra = append(extra, book.Put{Key: heldPrefix + key, Value: value})
+		}
+		return extra
 	}, w)
+}
+
+func (k *Keeper) addHeld(into map[string][]byte) {
+	for _, step := range k.provider.HeldSteps() {
+		into[step.Key] = step.Value
+	}
 }
 
 // SaveStopped is Save for a book and an index that have been read from the folder of a provider's stopped node.

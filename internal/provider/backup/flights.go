@@ -21,10 +21,15 @@ type flights struct {
 	archived map[index.ID]uint64
 	// archivedAt says when each was last archived.
 	archivedAt map[index.ID]int64
+	// stillIndexed has the archived flights whose ids are in the index now.
+	stillIndexed map[index.ID]*index.Entry
+	// undone has the versions that the index lacks, once they have been reconciled.
+	undone map[index.ID]*index.Entry
 }
 
-func readFlights(source Source) (*flights, error) {
+func (k *Keeper) readFlights(source Source) (*flights, error) {
 	f := &flights{entries: map[index.ID]*index.Entry{}, archived: map[index.ID]uint64{}, archivedAt: map[index.ID]int64{}}
+	f.stillIndexed = map[index.ID]*index.Entry{}
 	return f, source.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
 			f.archivedAt[id] = at
@@ -33,6 +38,9 @@ func readFlights(source Source) (*flights, error) {
 			f.archived[id] = 0
 			if e, err := index.DecodeEntry(value); err == nil { // One damaged entry must not keep out all the rest.
 				f.archived[id] = e.Cursor
+				if k.index.Get(id) != nil {
+					f.stillIndexed[id] = e
+				}
 			}
 		}
 		if strings.HasPrefix(key, entryPrefix) {
@@ -65,8 +73,10 @@ func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID
 			f.entries[e.ID] = e
 		}
 	}
+	dropped := k.index.Dropped(k.id)
+	f.undone = k.undone(f, gone, dropped)
 	for id, last := range f.entries {
-		if _, archived := f.archived[id]; archived || gone[id] {
+		if _, archived := f.archived[id]; archived || gone[id] || f.undone[id] != nil {
 			continue
 		}
 		if e := k.index.Get(id); e != nil && k.provider.Owns(e) {
@@ -74,7 +84,7 @@ func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID
 		}
 		if !last.State.Closed() {
 			standIns = append(standIns, records.NoteUnrecorded(id, k.index.Present())...)
-			if last, err = k.closedSince(*last); err != nil {
+			if last, err = k.closedSince(*last, dropped.Closing(last)); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -120,14 +130,17 @@ func (k *Keeper) addSuperseded(f *flights, unsaved []Change, gone map[index.ID]b
 	return nil
 }
 
-// closedSince closes the entry of a flight that has left the index unrecorded. If the nodes saw it close
-// as they replayed the log, its timeline says how. Otherwise one that was on the ground and has not run out
-// of time counts as cancelled, and any other as ended, at a cursor that is after any step that it took.
-func (k *Keeper) closedSince(e index.Entry) (*index.Entry, error) {
+// closedSince closes the entry of a flight that has left the index unrecorded, at a cursor that is after any step that it took.
+// The index may remember how it closed. So does its timeline, if the nodes saw it close as they replayed the log.
+// Otherwise one that was on the ground and has not run out of time counts as cancelled, and any other as ended.
+func (k *Keeper) closedSince(e index.Entry, closing index.Spent) (*index.Entry, error) {
 	backedUp := e.Cursor
-	if e.State == index.Accepted && e.Expires > k.index.Now() {
+	switch state, known := closing.State(); {
+	case known:
+		e.State, e.StateSince = state, closing.Closed
+	case e.State == index.Accepted && e.Expires > k.index.Now():
 		e.State = index.Cancelled
-	} else {
+	default:
 		e.State = index.Ended
 	}
 	e.Cursor = max(k.index.Forgotten(k.id), backedUp+1)

@@ -48,7 +48,7 @@ func (k *Keeper) RestoreFile(ctx context.Context, from string, file io.Reader) (
 	return k.restore(ctx, from, source, found)
 }
 
-// Restore empties the book, fills it from a backup, and opens it. It refuses a book that has been used.
+// Restore empties the book, fills it from a backup, and opens it. It refuses a book that has been used, which takes only lost details.
 // If this very backup has filled the book already, it changes nothing and gives the same counts.
 func (k *Keeper) Restore(ctx context.Context, from string, source Source) (client.Restored, error) {
 	found, err := k.freshState(ctx)
@@ -69,7 +69,7 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 	if err != nil {
 		return client.Restored{}, err
 	}
-	flights, err := readFlights(source)
+	flights, err := k.readFlights(source)
 	if err != nil {
 		return client.Restored{}, err
 	}
@@ -84,7 +84,7 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 		k.provider.Describe(&done)
 		return done, nil
 	case was.Stage == used:
-		return client.Restored{}, ErrInUse
+		return client.Restored{}, k.refuseInUse(ctx, source, was)
 	case was.Attempt != found.Attempt:
 		return client.Restored{}, ErrOvertaken
 	}
@@ -149,12 +149,13 @@ func (r *restore) fill(ctx context.Context, flights *flights) error {
 	if err != nil {
 		return err
 	}
-	for _, put := range standIns {
-		if err := r.add(ctx, put.Key, put.Value); err != nil {
-			return err
-		}
+	if err := r.addAll(ctx, standIns); err != nil {
+		return err
 	}
 	err = r.source.Each(func(key string, value []byte) (err error) {
+		if strings.HasPrefix(key, heldPrefix+records.StepPrefix) {
+			key = key[len(heldPrefix):]
+		}
 		keep := !strings.HasPrefix(key, extraPrefix) && !feed.IsMark(key) && !r.isOfAny(gone, key)
 		if keep {
 			value, keep, err = r.provider.Distrust(key, value)
@@ -172,7 +173,21 @@ func (r *restore) fill(ctx context.Context, flights *flights) error {
 	if err != nil {
 		return err
 	}
+	for _, e := range flights.undone { // These come last, to replace any note of an earlier version.
+		if err := r.addAll(ctx, told(e)); err != nil {
+			return err
+		}
+	}
 	return r.flush(ctx)
+}
+
+func (r *restore) addAll(ctx context.Context, puts []book.Put) error {
+	for _, put := range puts {
+		if err := r.add(ctx, put.Key, put.Value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restore) add(ctx context.Context, key string, value []byte) error {

@@ -38,7 +38,7 @@ var (
 	// ErrClosed means that the book serves nobody until a restore has ended.
 	ErrClosed = errors.New("the provider has lost its records, and serves nobody until its administrator has run 'airpact restore'")
 	// ErrInUse means that the book has records which a restore would lose.
-	ErrInUse = errors.New("the book is in use, and a restore would lose what it has been told, so nothing was restored. " +
+	ErrInUse = errors.New("the book is in use, and a restore would lose what it has been told, so it was not restored. " +
 		"To give that up, empty every node's data folder, and run 'airpact charter found-book' first")
 )
 

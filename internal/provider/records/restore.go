@@ -10,18 +10,19 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// Version says whose a draft or a kept record is.
+// Version is a draft or a kept record.
 type Version struct {
-	ID   index.ID
-	Name Name
+	ID          index.ID
+	Fingerprint index.Fingerprint
+	Record
 }
 
-// ParseVersion reads a record, if it is a draft or a kept one.
+// ParseVersion reads a record, if it is a draft or a kept one. The result shares Details with value.
 func ParseVersion(key string, value []byte) (v Version, ok bool) {
 	if len(key) < draftBasisAt || !strings.HasPrefix(key, keptPrefix) && !strings.HasPrefix(key, draftPrefix) {
 		return v, false
 	}
-	return Version{ID: index.ID([]byte(key[len(draftPrefix):])), Name: decodeRecord(value).Name}, true
+	return Version{index.ID([]byte(key[len(draftPrefix):])), index.Fingerprint([]byte(key[draftVersionAt:])), decodeRecord(value)}, true
 }
 
 // ParseArchived returns the id in a key, if the key is of the archive.

@@ -65,5 +65,8 @@ func (c *Census) bookWaitsFor(own *charter.Provider, v versions.Pool) string {
 	if lacking := c.Lacking(own, v); len(lacking) > 0 {
 		return fmt.Sprintf("The gate of the book of %s waits for these nodes to run version %d: %s.", own.ID, v, strings.Join(lacking, ", "))
 	}
+	if !c.config.BookRuns() { // A book that is lost has no version to speak of, and status says what that waits for.
+		return ""
+	}
 	return fmt.Sprintf("The gate of the book of %s waits for the pool's gate to be certified.", own.ID)
 }

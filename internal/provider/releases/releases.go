@@ -37,6 +37,8 @@ type Config struct {
 	Charter func() *charter.Charter
 	// Mirrors reports whether the node follows a seat of its provider, which then speaks to rivals for it.
 	Mirrors func() bool
+	// BookRuns reports whether the provider's book takes writes at this node.
+	BookRuns func() bool
 }
 
 // Census is one node's knowledge of the pool's programs. It is safe for concurrent use.

@@ -52,3 +52,13 @@ func TestSilentNodesCountAsAnotherProgramOnlyAtFirst(t *testing.T) {
 	c.Hear("a2", "a", []byte(`{"a2":{"release":"v1.1","newest":4}}`))
 	require.False(t, c.OneProgram())
 }
+
+func TestALostBookIsNotSaidToWaitForAGate(t *testing.T) {
+	for _, runs := range []bool{false, true} {
+		c, _ := newCensus(false)
+		c.config.Charter().SetInForce(5)
+		c.config.BookRuns = func() bool { return runs }
+		c.programs["a1"], c.programs["a2"] = Program{"v2", 5}, Program{"v2", 5}
+		require.Equal(t, runs, c.Describe(4).Waiting != "")
+	}
+}

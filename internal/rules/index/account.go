@@ -124,7 +124,11 @@ func (c *Forget) prepare(_ *state, party string) step {
 func (s *state) forget(a *account, through uint64) {
 	for n := 0; n < MaxForget && len(a.tombstones) > 0 && a.tombstones[0].Cursor <= through; n++ {
 		if e := a.tombstones[0]; !s.former.Load() {
-			a.spent.add(Spent{e.ID, e.StateSince})
+			f := Spent{ID: e.ID, Closed: e.StateSince}
+			if s.version() >= 5 {
+				f.Ended, f.Cancelled = e.State == Ended, e.State == Cancelled
+			}
+			a.spent.add(f)
 		}
 		s.swap(s.entries, row{id: a.tombstones[0].ID, entry: a.tombstones[0]}, nil, nil, s.cursor)
 	}

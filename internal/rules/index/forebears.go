@@ -40,6 +40,18 @@ func (e *Entry) Succeeds(was *Entry) (later, known bool) {
 	return !known, known
 }
 
+// SharesAForebear reports whether two versions are known to have come from one earlier version.
+func (e *Entry) SharesAForebear(other *Entry) bool {
+	for ours := range slices.Chunk(e.Forebears[:], forebearBytes) {
+		for theirs := range slices.Chunk(other.Forebears[:], forebearBytes) {
+			if bytes.Equal(ours, theirs) && [forebearBytes]byte(ours) != [forebearBytes]byte{} {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // keptDeclarations is how many of its declarations a flight remembers.
 const keptDeclarations = 16
 

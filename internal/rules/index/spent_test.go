@@ -18,6 +18,6 @@ func TestTheLatestForgottenFlightsOutlastASnapshot(t *testing.T) {
 
 	kept := other.Spent("a")
 	require.Len(t, kept, maxSpent)
-	require.Equal(t, []Spent{{Closed: 1}, {closed.ID, closed.StateSince}}, []Spent{kept[0], kept[maxSpent-1]})
+	require.Equal(t, []Spent{{Closed: 1}, {ID: closed.ID, Closed: closed.StateSince, Cancelled: true}}, []Spent{kept[0], kept[maxSpent-1]})
 	require.Empty(t, other.Spent("b"))
 }

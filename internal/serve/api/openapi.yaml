@@ -947,7 +947,8 @@ paths:
       description: >-
         It needs `Airpact-Key-Proof`, and has no limit of size or time. It replaces every live flight's pass and end secret, and retires
         the built-in credentials. One that is cut short leaves the book closed, so repeat it. A backup that is damaged, or was made with
-        another secret, gets 400. A book that is in use gets 409, unless this very backup filled it.
+        another secret, gets 400. A book that is in use takes only the details that its flights have lost, and gets 409,
+        unless this very backup filled it.
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
