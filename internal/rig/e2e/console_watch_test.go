@@ -105,6 +105,7 @@ func aPhoneShowsEveryBox(d *desk) {
 	d.sees("#verdict", "Change this flight")
 	d.screenshot("phone-keyboard")
 	d.requireInReach("[name=delay]")
+	d.until(`!$("#filter").checkVisibility({visibilityProperty: true})`) // The map's boxes make room.
 	require.Equal(d.t, "90", d.valueOf("delay"))
 }
 
