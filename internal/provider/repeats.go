@@ -111,7 +111,11 @@ func (p *Provider) filedBefore(ctx context.Context, id index.ID) *index.Verdict 
 // It is for a node that has forgotten that try. The fence puts the basis of any change after it, and so after that try's basis.
 // Giving back moves no basis, but it leaves the filing's fingerprint.
 func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool {
-	_, repeats := attempts.CallOf(ctx)
+	call, repeats := attempts.CallOf(ctx)
+	earlier, sure := p.index.Recall(index.FilingsOf(p.id), p.changeName(call), repeats)
+	if earlier == nil && sure {
+		return false
+	}
 	e := p.index.Get(filing.ID)
 	return repeats != 0 && e != nil && e.Version > 1 && (e.PlannedOn > repeats || e.Fingerprint == filing.Fingerprint)
 }

@@ -26,6 +26,14 @@ func TestTheRepeatOfAFilingThatWasChangedSinceIsNotCalledRefused(t *testing.T) {
 		require.NoError(w, file("filing", 0))
 		w.file(n, operator, "f", replacing(w.file(n, operator, "f", asked), w.request(0.02)))
 		require.NoError(w, file("filing", first))
+		w.fails(http.StatusPreconditionRequired, file("one that surely filed nothing", first))
+
+		for i, other := range []string{"one", "two"} { // The node forgets the first filing.
+			w.wait(61 * time.Second)
+			_, _, err := n.File(w.try(n, other, 0), operator, other, w.request(0.05+0.01*float64(i)))
+			require.NoError(w, err)
+		}
+		w.fails(http.StatusGatewayTimeout, file("filing", first))
 		w.fails(http.StatusGatewayTimeout, file("one that the node does not know", first))
 
 		later := n.Index.Seq()

@@ -203,3 +203,25 @@ func TestAKeyThatVersion4DatedNeverAppliesTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedFilingOfATakenIDIsRefusedAlthoughThatFlightHasChanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		const path = "/v1/flights/f"
+		require.Equal(t, 201, do("PUT", path, http.Header{}, fromNow(0)).Code)
+		key, mine := "airpact:mine", fromNow(1)
+		try := func() (status int) {
+			for status = 425; status == 425; {
+				answer := do("PUT", path, http.Header{client.KeyHeader: {key}}, mine)
+				if status = answer.Code; status == 425 {
+					key = answer.Header().Get(client.KeyHeader)
+				}
+			}
+			return status
+		}
+		require.Equal(t, 428, try())
+		time.Sleep(time.Second)
+		require.Equal(t, 200, do("PUT", path, http.Header{"If-Match": {"*"}}, fromNow(2)).Code)
+		require.Equal(t, 428, try())
+	})
+}
