@@ -14,6 +14,8 @@
 | The chain that cursors carry | It covers changes only, and the later verdict may be a refusal |
 | **More digits in the same number** | Chosen. It still rises, and stays below 2^53 for three years at the peak |
 
-**What is left.** One basis in 65,536 from a lost branch matches by chance. A node now keeps the hashes of the branch that it has left, in up to 1 MiB, and vouches for no position at which the two look alike (`TestACountAtWhichAnUndoneBranchLookedAlikeHasNoBranch`). One that never followed that branch, or has restarted, cannot. Closing that needs more bits, in a second header that every client sends back, which was not built. A command that was already proposed on the losing side was [fixed later](bug-command-from-losing-side.md).
+**What is left.** One basis in 65,536 from a lost branch matches by chance. A node now keeps the hashes of the branch that it has left, in up to 1 MiB, and vouches for no position at which the two look alike (`TestACountAtWhichAnUndoneBranchLookedAlikeHasNoBranch`). One that never followed that branch, or has restarted, cannot. A command that was already proposed on the losing side was [fixed later](bug-command-from-losing-side.md).
+
+**More bits were tried, and dropped.** With 24, the look-alike of `TestKnownIssueABasisFromAnotherBranchCanPassByChance` is refused, and the API's tests of keys and bases pass. But one in 16 million still matches, since no 64 bits can name both a position and any branch. A basis would pass 2^53 within four days of the peak, and a program that holds it in a double could then write no more. The two forms also cannot be told apart, in a header or in the book's notes. So each that crossed the gate would be read as another position, and a standing answer flagged `undone`. That is a sure harm, against one that needs a liar's fork, a write that is held up through it, and a chance of one in 65,536. A second header would do, but only for clients that send it back, and it was not built.
 
 **Tests.** `TestABasisFromAnUndoneBranchIsRefusedOnceTheLogHasReachedIt`, `TestABasisThatTheLogHasNotReachedIsRefused`, `TestNodesAgreeOnACountsBranchAndOtherLogsDoNot`, `TestAClientTakesALowerBasisOnceItsOwnIsOld`.

@@ -25,4 +25,10 @@ So vertices do not slow a switch, and the second stall was not its switch. Stagi
 
 But an import is then no longer all or nothing. With the steps made small enough for the tests, `TestAnImportThatMeetsAQuotaChangesNothingAndLeavesNoSheaf` and `TestTheRepeatOfAnImportGetsItsFirstAnswer` failed. That trades a wait for wrong answers. What is left to try is to write staged zones into the table unseen, and let the switch flip one number that every read heeds.
 
-**Test.** `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.
+That was not built. Each zone is also a change with a cursor, a hash and an event, which must all come at the flip, so the step would shrink and still grow with the edition. Making only the commands in the edition's sky wait gains nothing for a nation's file, which covers every provider.
+
+**A 504 for a sound import.** The script that shows the stall once got 504 for its first edition. With the whole pool on one core it did so in three runs of three, after about 20 s. An import waited 4 s for its switch, and the log gives up on any command after 5 s, however long it takes to apply. A longer deadline alone therefore changed nothing. An import now goes on looking for its verdict for as long as the rest that the switch earns, which is 10 s for 50,000 zones. A node that is slower still answers 504, and a repeat learns the outcome.
+
+That script's second edition now gets 428, since it lifts zones and [names no edition](naming-an-edition.md). A copy that sends `If-Match` shows the stall: 1.76 s, against 0.03 s before the import.
+
+**Test.** `restrictions.TestALargeEditionHasTimeForItsSwitch` and `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.

@@ -12,6 +12,7 @@ package restrictions
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -239,10 +240,30 @@ func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference
 	if err := m.proposer.GuardRecord(deciding, 0, index.UndoesWithdrawal); err != nil {
 		return nil, provider.Explain(err)
 	}
-	return m.pool.Decide(deciding, replica.Ordinary, 0, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+	command.Call = rand.Uint64() // A call that has a name puts that in its place.
+	v, err = m.pool.Decide(deciding, replica.Ordinary, 0, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		command.Basis = basis
 		return command, nil
 	}, func(v *index.Verdict) bool { return v.Outcome == index.Superseded || v.Outcome == index.TooFast })
+	if hasStatus(err, http.StatusGatewayTimeout) {
+		if late := m.awaitSwitch(ctx, command); late != nil {
+			return late, nil
+		}
+	}
+	return v, err
+}
+
+// awaitSwitch returns the verdict of a switch that lands after the log has given up waiting for it, or nil.
+// A busy machine can take that long only to apply a large one.
+func (m *Import) awaitSwitch(ctx context.Context, command *index.Switch) *index.Verdict {
+	ctx, cancel := context.WithTimeout(ctx, command.Rest())
+	defer cancel()
+	for ; ctx.Err() == nil; attempts.Pause(ctx, attempts.RetryPause) {
+		if v, _ := m.index.Recall(m.proposer.Provider, command.Call, command.Basis); v != nil && m.logs.Fresh(ctx) == nil {
+			return v
+		}
+	}
+	return nil
 }
 
 // stage sends zones side by side, and stops at the first that fails. They compete for their provider's rate of writes,

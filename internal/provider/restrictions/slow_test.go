@@ -2,11 +2,13 @@ package restrictions_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -25,5 +27,17 @@ func TestAnAdmissionOverSlowLinksGetsAVerdict(t *testing.T) {
 			require.NoError(w, err)
 			require.Equal(w, admitted, e.Admits(index.ID{1}))
 		}
+	})
+}
+
+func TestALargeEditionHasTimeForItsSwitch(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		large := edition{}
+		for i := range 2000 {
+			large[strconv.Itoa(i)] = float64(i) / 500
+		}
+		before[*index.Switch](w, providertest.Hold, func() { time.AfterFunc(4200*time.Millisecond, w.near.IndexLog.Release) })
+		_, err := send(w.ctx(), w.near, w.file(large), nil)
+		require.NoError(w, err)
 	})
 }

@@ -144,7 +144,7 @@ func (c *Switch) pay(s *state, a *account) *Verdict {
 			return because(TooFast, "the provider has just switched to another large edition: try again shortly")
 		}
 		s.mu.Lock()
-		a.restsUntil = s.runTime() + restTimes*time.Duration(work).Microseconds()
+		a.restsUntil = s.runTime() + c.Rest().Microseconds()
 		s.mu.Unlock()
 	}
 	if s.paid != nil {
@@ -152,6 +152,9 @@ func (c *Switch) pay(s *state, a *account) *Verdict {
 	}
 	return nil
 }
+
+// Rest is how long a provider rests after c, if that is large. Even a busy machine has applied c by then.
+func (c *Switch) Rest() time.Duration { return restTimes * time.Duration(switchZoneWork*c.size()) }
 
 // RestBefore returns how long party must still rest before it may send c.
 func (x *Index) RestBefore(party string, c *Switch) time.Duration {
