@@ -8,4 +8,4 @@
 | On a real node, a subject with a `stored_mib` of 1 filed constraints of 48,000 volumes | A subject's tally leaves constraints out | A room of their own. Counting them with intents would let ordinary flights keep an authority from closing sky | `ConstraintsCountAgainstNoSubjectsLimit` |
 | At a node that has just restarted, a standard write waits 490 ms for a writer that has gone | The node builds its line from refusals in the log, and times turns from when it applies them | Ignoring races until the node has caught up | `ARestartedNodeGivesATurnToAWriterThatHasGone` |
 
-Two more show only as processor time, and have no test. A request [is parsed before its operator is known](admission.md), and [many small subscriptions over one hub](tolls.md) make each change there costly.
+A request also [is parsed before its operator is known](bug-refusals-fill-a-core.md). And [many small subscriptions over one hub](tolls.md) make each change there costly, which shows only as processor time, and has no test.
