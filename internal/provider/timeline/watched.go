@@ -52,7 +52,7 @@ func (k *Keeper) hasSaved(ctx context.Context, through uint64) bool {
 // unwatched returns the cursors after which some changes were watched by no node.
 // A node that has just caught up first gives its siblings a moment to say what they have seen.
 func (k *Keeper) unwatched(ctx context.Context) (gaps []uint64, err error) {
-	for ; ; attempts.Pause(ctx, timelineInterval/5) {
+	for ; ctx.Err() == nil; attempts.Pause(ctx, timelineInterval/5) {
 		spans, err := k.records.Watched()
 		if err != nil {
 			return nil, fail.Unavailable(fail.TheBook, err)
@@ -63,8 +63,9 @@ func (k *Keeper) unwatched(ctx context.Context) (gaps []uint64, err error) {
 				gaps = append(gaps, s.Through)
 			}
 		}
-		if len(gaps) == 0 || ctx.Err() != nil || time.Since(*k.steps.resetAt.Load()) > 3*time.Second {
+		if len(gaps) == 0 || time.Since(*k.steps.resetAt.Load()) > 3*time.Second {
 			return gaps, nil
 		}
 	}
+	return nil, fail.Explain(attempts.ErrTooLate)
 }
