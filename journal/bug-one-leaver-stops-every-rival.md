@@ -10,6 +10,8 @@
 
 **What remains.** A notice that a node first hears as the pool returns still stops it. We weighed two rules for that: to pause only until a majority answers, and to dismiss the notice once the other four hear each other. Under either, a majority that returns runs beside a true successor, and clears its sky again. The two runs are the same to every node, so the pool waits for its administrators.
 
+**Why no rule can do better.** Take two runs in which the whole pool is down. In the first, E founds a successor and clears a flight there. In the second, E runs the same programs with the same keys, and clears nothing. The others then return. They have the same disks in both runs, and E can send them the same bytes, so they do the same in both. If they run, the first run clears E's sky twice. If they stop, E's word has stopped them in the second. No proof that E could be asked for helps, since a lone survivor founds its successor with no signature but its own. The only way out is to allow no lone successor, which would leave the last provider of three with no recovery at all.
+
 **Cost.** One more file in a node's folder, which 89deb96 ignores.
 
 **Test.** `TestAPoolThatRanOnWithoutALeaverSurvivesARestart` and `TestOnlyAPoolThatRunsOnOutlivesANotice`. `TestKnownIssueAFalseNoticeAsThePoolReturnsStopsEveryRival` shows the rest.

@@ -6,6 +6,8 @@
 
 **Cause.** A removed provider's keys are void at once, and dropping its seat takes a majority of the old seats, which is both.
 
-**Why it is left.** Lifting the refusal would stop the pool for good. A sound fix is a removal in two steps, as for a node, which needs a new field of the charter and a new kind of move in the models. That was not tried. The manual now gives two ways round: admit a third first, or found a successor.
+**Attempt.** We lifted the refusals in `Amended` and `CheckSeats` for a pool of two, and had the simulation remove first the follower and then the leader. Both times the amendment was applied and the log kept both seats. A minute later the survivor still waited for `a majority of seats`, and had cleared nothing. It no longer hears the only seat that could complete that majority, so it can admit nobody either.
+
+**Why it is left.** A sound fix is a removal in two steps, as for a node. That needs a new field of the charter and a new kind of move in the models, and was not built. A mistake there stops the pool for good, as the attempt did, while the refusal changes nothing and says why. The manual gives two ways round: admit a third first, or found a successor.
 
 **Test.** `TestKnownIssueAPoolOfTwoCannotRemoveAProvider`.
