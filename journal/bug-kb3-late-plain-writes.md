@@ -25,8 +25,8 @@ The late copy of a call whose retry succeeded is stopped by [any `Idempotency-Ke
 
 | The default | This bug's script | The other 25 |
 |---|---|---|
-| 428 for a write with no key or basis that issues a credential, or puts settings, logins, hosts, terms or an import | It stops at its first plain issue of a credential. Its late `DELETE` and late change are outside the rule, since the fixed interface has them plain | Two fail. One gets no credential. In the other an authority's first import is refused, and **two flights are cleared into its prohibited zones** |
-| 425 for a plain write that would undo a recent verdict, in place of the hold | It stops as it files an id whose `DELETE` found nothing, which it means to do | Three fail, each at a request that was meant. One is a drone's plan out of a new restriction |
+| 428 for a write with no key or basis that issues a credential, or puts settings, logins, hosts, terms or an import | It stops at its first plain issue of a credential. Its late `DELETE` and late change are outside the rule, since the fixed interface has them plain | One gets no credential. In another an authority's first import is refused, and **two flights are cleared into its prohibited zones** |
+| 425 for a plain write that would undo a recent verdict, in place of the hold | It stops as it files an id whose `DELETE` found nothing, which it means to do | Two more fail than without it, each at a request that was meant. One is a drone's plan out of a new restriction |
 
 The first stops every such program at each call, to save it from a proxy's rare delay. Imports gain little from it, since one that opens sky [names its edition](naming-an-edition.md) already. The second breaks the fixed interface, and still misses a try that is later than the node's memory of verdicts.
 

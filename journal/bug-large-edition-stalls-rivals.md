@@ -27,7 +27,7 @@ But an import is then no longer all or nothing. With the steps made small enough
 
 That was not built. Each zone is also a change with a cursor, a hash and an event, which must all come at the flip, so the step would shrink and still grow with the edition. Making only the commands in the edition's sky wait gains nothing for a nation's file, which covers every provider.
 
-**A 504 for a sound import.** The script that shows the stall once got 504 for its first edition. With the whole pool on one core it did so in three runs of three, after about 20 s. An import waited 4 s for its switch, and the log gives up on any command after 5 s, however long it takes to apply. A longer deadline alone therefore changed nothing. An import now goes on looking for its verdict for as long as the rest that the switch earns, which is 10 s for 50,000 zones. A node that is slower still answers 504, and a repeat learns the outcome.
+**A 504 for a sound import.** The script that shows the stall once got 504 for an import. With the whole pool on one core it did so in three runs of three, after about 20 s. An import waited 4 s for its switch, and the log gives up on any command after 5 s, however long it takes to apply. A longer deadline alone therefore changed nothing. An import now goes on looking for its verdict for as long as the rest that the switch earns, which is 10 s for 50,000 zones. On one core of a busy machine, one run of four then found its verdict late. The other three took about two minutes each and still got 504, which was not traced further. A repeat learns the outcome.
 
 That script's second edition now gets 428, since it lifts zones and [names no edition](naming-an-edition.md). A copy that sends `If-Match` shows the stall: 1.76 s, against 0.03 s before the import.
 

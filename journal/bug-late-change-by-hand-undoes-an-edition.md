@@ -10,4 +10,11 @@
 
 **Cost.** `If-Match: *`, or none, gets 428 for a geozone. A test that widens a zone by hand must now name its token.
 
+So the set-up of two of the testers' scripts now gets 428. Copies that name each token and edition pass, with their triggers and without.
+
+| Script | What no longer holds | A test as strict |
+|---|---|---|
+| `import-retried-after-429-undoes-a-change-by-hand` | It widens a zone with `If-Match: *` | `restrictions.TestAnOlderImportUndoesNoLaterChange` |
+| `late-keyed-lift-undoes-a-newer-edition` | Its control changes a zone, and names no edition | The one below |
+
 **Test.** `TestAChangeByHandNamesItsZoneAndYieldsToALaterImport`.
