@@ -8,7 +8,7 @@
 
 **Fix.** The book's record of progress lists each withdrawal that some URL has yet to be told of, with its box and times. The next notifier finds the subscribers from those.
 
-**Still open.** The record has only the latest 256, and none that came after its last write. `TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted` stands for those.
+The record has only the latest 256, and none that came after its last write. [Every node remembers the rest](bug-withdrawal-between-two-notifiers.md).
 
 **Cost.** From pool version 5, the record grows by about 200 bytes for each such withdrawal. Nothing is added to a filing.
 

@@ -6,6 +6,10 @@
 
 **Cause.** TCP, TLS and the relay's greeting take three round trips, and were given a fixed 1 s.
 
-**Fix.** The dial gets 1 s and three of the charter's round trips. From a round trip of about 1 s, the write that opened the connection still ran out of its own time. So from 300 ms, nodes keep these connections open with a small request each 5 s. A write can still get 503 in the seconds after either node starts. An earlier dial cannot end that: at a round trip of 1.4 s, one that begins as the node starts takes 4.2 s, and the first write has run out of time. Holding back readiness would let a dead rival delay every start. The answer says that nothing was proposed.
+**Fix.** The dial gets 1 s and three of the charter's round trips. From a round trip of about 1 s, the write that opened the connection still ran out of its own time. So from 300 ms, nodes keep these connections open with a small request. That went each 5 s at first, from 1 s after a start, and waited for the slowest node. It now goes to each node within 250 ms of its last answer or failure, so a dial runs while a new node is still getting ready.
 
-**Test.** `TestAWriteIsRelayedOverASlowLink` and `TestTheFirstWriteOverAVerySlowLinkFindsItsConnectionOpen`. `TestKnownIssueAVerySlowRelayRefusesWritesJustAfterAStart` shows what is left.
+**Cost.** Over such links, up to two small requests a second to each rival's node.
+
+**What has no fix.** A write that comes as a node starts finds no connection. TCP and TLS take two round trips, the relay one, and the commit one more. At 1.4 s each that is 5.6 s, and every request must be answered within 5 s. So the answer can only be 503, which says that nothing was proposed. Holding back readiness would give the same write the same answer.
+
+**Test.** `TestAWriteIsRelayedOverASlowLink`, `TestAVerySlowRelayWorksOneRoundTripAfterAStart` and `TestTheFirstWriteOverAVerySlowLinkFindsItsConnectionOpen`. `TestKnownIssueAVerySlowRelayRefusesWritesJustAfterAStart` shows what is left.

@@ -10,7 +10,7 @@
 
 Two designs were weighed and not built. Trying the head of the queue for ever lets one post that a USS cannot take hold up every hazard. Having every node keep recent news would keep withdrawals too, but costs each node every change's audience, and is lost in a restart or a snapshot.
 
-**Still open.** The index keeps no earlier plans, and tombstones only for flights, for [about 2 s](bug-owed-withdrawal-is-forgotten.md). So the state cannot show a skipped withdrawal of anything else, or a move out of the area, and the USS goes on avoiding sky that is free. After a fork the cursor may also be past some of the winning branch's changes. `TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted` shows the first.
+The state cannot show a skipped withdrawal, or a move out of the area. [Those have a fix of their own](bug-withdrawal-between-two-notifiers.md).
 
 **Cost.** From pool version 5, at most one small write of the book a second, while the provider has subscriptions. A takeover scans the index once, and may repeat a second of posts. Nothing is added to a filing.
 

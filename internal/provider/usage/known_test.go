@@ -4,13 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/usage"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // refusedAfterADeath returns for how long a dead node's hold keeps a sibling from filing.
@@ -48,18 +44,4 @@ func TestARestartDoesNotProlongADeadNodesHold(t *testing.T) {
 func TestKnownIssueADeadNodesHoldRefusesFilingsNearALimit(t *testing.T) {
 	lasted := refusedAfterADeath(t, false)
 	known.Issue(t, lasted == 0, "a filing within its limit got 503 for %v", lasted)
-}
-
-func TestKnownIssueConstraintsCountAgainstNoSubjectsLimit(t *testing.T) {
-	var counted bool
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		a.Oversee(struct{ usage.Intents }{})
-		reference := *w.file(a, operator, "f", w.request(0.01)).Entry
-		reference.Source = index.FromStandard
-		require.True(w, a.Counts(&reference))
-		reference.Kind = index.Restriction
-		counted = a.Counts(&reference)
-	})
-	known.Issue(t, counted, "a constraint's plan is left out of its subject's stored_mib")
 }

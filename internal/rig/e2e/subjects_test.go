@@ -274,3 +274,24 @@ func TestASubjectIsHeldToItsRateAndItsSubscriptions(t *testing.T) {
 	require.Equal(t, http.StatusTooManyRequests, status)
 	s.put(200, flying, "Contingent", s.disc(0, 500, 0))
 }
+
+func TestConstraintsHaveARoomOfStoredMiB(t *testing.T) {
+	t.Parallel()
+	s := newSubjects(t)(t)
+	s.set(client.OperatorSettings{Limits: client.Limits{StoredMiB: 1}})
+	var extents []object
+	for k := range 2000 {
+		extents = append(extents, s.disc(1e-5*float64(k), 10, time.Hour))
+	}
+	for granted := 0; ; granted++ {
+		require.Less(t, granted, 24)
+		status, answer := s.call(s.bearer, http.MethodPut, "/dss/v1/constraint_references/"+uuid.NewString(), object{"extents": extents, "uss_base_url": s.URL})
+		if status != http.StatusCreated {
+			require.Equal(t, http.StatusForbidden, status, answer.Raw)
+			require.Contains(t, answer.Raw, "stored_mib")
+			require.Positive(t, granted)
+			break
+		}
+	}
+	s.put(201, intent{}, "Accepted", s.disc(0.5, 100, 0))
+}

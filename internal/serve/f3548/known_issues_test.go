@@ -19,12 +19,13 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
-func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
+func TestKnownIssueACancelledIntentThatASnapshotSkipsIsNeverPosted(t *testing.T) {
 	r, uss := newSubscriber(t)
 	close(uss.next)
 	r.nodes["alpha"].book.gated.Store(true)
@@ -32,9 +33,11 @@ func TestKnownIssueAWithdrawalBetweenTwoNotifiersIsNeverPosted(t *testing.T) {
 	one.subscribe(r.watch(spot{}, uss.url))
 	f := two.create(r.intent(spot{}))
 	id, _ := index.ParseID(f.id)
-	r.betweenNotifiers(func() {
-		require.NoError(t, r.nodes["bravo"].server.Cancel(attempts.AsDuty(t.Context()), id, f.token()))
-	})
+	r.skipByASnapshot(registry.Encode(&wire.Command{
+		Basis: r.nodes["bravo"].machine.Seq(), Id: id[:], Manager: f.Get("manager").String(), Version: f.ovn(), Nonce: make([]byte, 16),
+		Action: &wire.Command_DeleteReference{DeleteReference: &wire.DeleteReference{ByProvider: true}},
+	}))
+	require.Empty(t, one.search(intents, spot{}).Array())
 	r.awaitProgress(0)
 	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")
 }

@@ -75,6 +75,8 @@ type letter struct {
 	news    registry.News
 	notices []tally.Notice
 	written time.Time
+	// earlier is how far before its news the first change was that it stands for.
+	earlier uint64
 	place   *list.Element // in arrears, while it is owed
 }
 

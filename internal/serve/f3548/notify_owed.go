@@ -9,17 +9,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 )
 
 // owe keeps a letter for later, unless its manager has no room left. It needs mu.
 func (box *outbox) owe(l *letter) (kept bool) {
 	id := l.news.ID()
-	if old := box.owed[id]; old != nil && old.news.Cursor >= l.news.Cursor {
-		return true
-	}
-	box.settle(l)
-	if len(box.owed) > 0 && box.room.owedNotices > maxQueuedNotices {
+	if old := box.owed[id]; old != nil {
+		l = old.with(l)
+		box.forget(old)
+	} else if len(box.owed) > 0 && box.room.owedNotices > maxQueuedNotices {
 		return false
 	}
 	l.place = box.arrears.PushBack(l)
@@ -28,14 +28,35 @@ func (box *outbox) owe(l *letter) (kept bool) {
 	return true
 }
 
-// settle forgets what is owed of a letter's reference, unless that is newer. It needs mu.
-func (box *outbox) settle(l *letter) {
-	id := l.news.ID()
-	if old := box.owed[id]; old != nil && old.news.Cursor <= l.news.Cursor {
-		delete(box.owed, id)
-		box.arrears.Remove(old.place)
-		box.room.owedNotices -= old.weight()
+// with returns one letter for two of the same reference. If that has moved, they are for different subscriptions.
+func (l *letter) with(other *letter) *letter {
+	if l.news.Cursor < other.news.Cursor {
+		l, other = other, l
 	}
+	earlier := max(l.earlier, l.news.Cursor-other.news.Cursor+other.earlier)
+	return &letter{news: l.news, notices: append(other.beyond(l), l.notices...), written: l.written, earlier: earlier}
+}
+
+// beyond returns the notices for subscriptions that the other letter leaves out.
+func (l *letter) beyond(other *letter) []tally.Notice {
+	listed := make(map[index.ID]bool, len(other.notices))
+	for _, notice := range other.notices {
+		listed[notice.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(l.notices), func(notice tally.Notice) bool { return listed[notice.ID] })
+}
+
+// settle forgets what is owed of a sent letter's reference, unless that is newer or for more subscriptions. It needs mu.
+func (box *outbox) settle(l *letter) {
+	if old := box.owed[l.news.ID()]; old != nil && old.news.Cursor <= l.news.Cursor && len(old.beyond(l)) == 0 {
+		box.forget(old)
+	}
+}
+
+func (box *outbox) forget(owed *letter) {
+	delete(box.owed, owed.news.ID())
+	box.arrears.Remove(owed.place)
+	box.room.owedNotices -= owed.weight()
 }
 
 // repay sends owed letters until one fails or fresh news waits.

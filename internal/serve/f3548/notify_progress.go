@@ -149,7 +149,7 @@ func (n *notifier) told(sorted progress) progress {
 			p.Behind[to] = min(p.of(to), box.firstUnsent-1)
 		}
 		for _, l := range box.owed {
-			p.Behind[to] = min(p.of(to), l.news.Cursor-1)
+			p.Behind[to] = min(p.of(to), l.news.Cursor-l.earlier-1)
 		}
 	}
 	n.mu.Unlock()

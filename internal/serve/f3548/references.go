@@ -162,6 +162,9 @@ func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wi
 		return s.settleRefusal(ctx, c, id, err)
 	}
 	defer release()
+	if k.constraint {
+		put.ConstraintsMib = uint32(s.settingsOf(c.caller).Limits.StoredMiB)
+	}
 	return s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
 }
 

@@ -20,8 +20,8 @@ import (
 const (
 	// senderPath is served only to other nodes. It gives the one subject of a node's tokens, or nothing. An earlier release answers 404.
 	senderPath = "/sender"
-	// askInterval is well under the time after which a server closes an idle connection.
-	askInterval = 5 * time.Second
+	// A node is called each askInterval, or each redialInterval over a slow link, so that a dial begins as soon as it can.
+	askInterval, redialInterval = 5 * time.Second, 250 * time.Millisecond
 	// slowRoundTrip is the round trip from which connections are kept open.
 	slowRoundTrip = 300 * time.Millisecond
 )
@@ -37,29 +37,42 @@ func (s *Server) serveSender(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, name) // The other node asks again.
 }
 
-// askRivals runs until ctx ends.
+// askRivals runs until ctx ends. Each node has its own pace, so that one which is down delays no call to another.
 func (s *Server) askRivals(ctx context.Context) {
-	for attempts.Pause(ctx, time.Second); ctx.Err() == nil; attempts.Pause(ctx, askInterval) {
+	var asking sync.WaitGroup
+	var busy sync.Map // has the names of the nodes that are not due a call
+	for attempts.Pause(ctx, redialInterval); ctx.Err() == nil; attempts.Pause(ctx, redialInterval) {
 		pact := s.Registry.Index().Charter()
-		var asking sync.WaitGroup
+		isSlow := pact.RoundTrip() >= slowRoundTrip
 		for _, rival := range pact.Providers {
 			unlisted := len(pact.Standard.NotificationHosts[rival.ID]) > 0 && pact.Standard.Senders[rival.ID] == ""
-			if rival.ID == s.Provider || !unlisted && pact.RoundTrip() < slowRoundTrip {
+			if rival.ID == s.Provider || !unlisted && !isSlow {
 				continue
 			}
 			for _, node := range rival.Nodes {
+				if _, isBusy := busy.LoadOrStore(node.Name, true); isBusy {
+					continue
+				}
 				asking.Go(func() {
-					ctx, cancel := context.WithTimeout(ctx, callWait+relayDialRoundTrips*pact.RoundTrip())
-					defer cancel()
-					if name, ok := s.relay.askSender(ctx, node.Name); ok {
-						s.senders.Store(rival.ID, name)
+					defer busy.Delete(node.Name)
+					s.learnSender(ctx, rival.ID, node.Name, pact.RoundTrip())
+					if !isSlow {
+						attempts.Pause(ctx, askInterval)
 					}
 				})
 			}
 		}
-		asking.Wait()
 	}
+	asking.Wait()
 	s.relay.transport.CloseIdleConnections()
+}
+
+func (s *Server) learnSender(ctx context.Context, rival, node string, roundTrip time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, callWait+relayDialRoundTrips*roundTrip)
+	defer cancel()
+	if name, ok := s.relay.askSender(ctx, node); ok {
+		s.senders.Store(rival, name)
+	}
 }
 
 func (r *relay) askSender(ctx context.Context, node string) (name string, ok bool) {

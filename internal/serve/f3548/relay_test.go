@@ -63,3 +63,23 @@ func TestTheFirstWriteOverAVerySlowLinkFindsItsConnectionOpen(t *testing.T) {
 		one.at("bravo").create(r.intent(spot{}))
 	})
 }
+
+// No node is ready within one round trip of its start, since it must hear from its peers.
+func TestAVerySlowRelayWorksOneRoundTripAfterAStart(t *testing.T) {
+	const roundTrip = 1400 * time.Millisecond
+	for _, homeStartsAfter := range []time.Duration{0, 2 * time.Second, 62 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, func(c *charter.Charter) { c.RoundTripMS = 1400 })
+			r.slowDials(roundTrip)
+			for _, down := range []bool{true, false} {
+				r.mu.Lock()
+				r.nodes["alpha"].cut = down
+				r.mu.Unlock()
+				time.Sleep(either(down, homeStartsAfter, roundTrip))
+			}
+			r.setClock(time.Now())
+			one, _ := twoRivals(r)
+			one.at("bravo").create(r.intent(spot{}))
+		})
+	}
+}

@@ -117,3 +117,15 @@ func TestAWidePlanGetsATurnAgainstAnother(t *testing.T) {
 		require.Equal(t, []string{second.id}, idsOf((<-overtaking).Get("missing_operational_intents")))
 	})
 }
+
+func TestANodeThatCatchesUpGivesNoTurnToAWriterThatHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, plainOverlap)
+		gone, c := twoRivals(r)
+		first, began := c.create(r.intent(spot{})), time.Now()
+		gone.takeTurn()
+		r.setClock(began.Add(5 * time.Second)) // The node applies so much of the log at once.
+		c.create(with(r.intent(spot{}), "key", []string{first.ovn()}))
+		require.Zero(t, time.Since(began))
+	})
+}

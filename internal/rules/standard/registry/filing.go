@@ -19,6 +19,8 @@ type filing struct {
 	next     *Reference // without its entry
 	commit   *index.Prepared
 	standard *index.Standard // the commit's
+	// storedBytes is set only for a constraint.
+	storedBytes int64
 	// probe is nil if it needs no key.
 	probe *probe
 	key   map[index.Token]bool
@@ -92,7 +94,7 @@ func (f *filing) prepare() (err error) {
 	}
 	switch {
 	case put.Constraint:
-		commit.Kind = index.Restriction
+		commit.Kind, f.storedBytes = index.Restriction, index.Stored(f.plan)
 	case commit.Standard.State >= index.Nonconforming:
 		commit.Kind = index.Hazard
 	default:
@@ -174,7 +176,7 @@ func (f *filing) admit(s *state, old *Reference) (was, sub *Subscription, refusa
 		return f.admitVersion4(s, old)
 	}
 	was, sub, refusal = f.subscription(s)
-	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old)); refusal != nil {
+	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkStored(s, old)); refusal != nil {
 		return nil, nil, refusal
 	}
 	var has *Subscription

@@ -15,6 +15,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Machine struct {
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
 	replaced replaced
+	vacated  vacancies
 	// cursor is that of the index's latest change. Only the ordered step uses it.
 	cursor uint64
 
@@ -63,11 +65,13 @@ type News struct {
 }
 
 // ID is that of the reference.
-func (n *News) ID() index.ID {
+func (n *News) ID() index.ID { return n.subject().ID }
+
+func (n *News) subject() *index.Entry {
 	if n.reference != nil {
-		return n.reference.ID
+		return n.reference.Entry
 	}
-	return n.entry.ID
+	return n.entry
 }
 
 // Reference returns what the change made, or what went.
@@ -341,10 +345,12 @@ func (o observer) Changed(change index.Change) {
 		}
 	case o.followStray(s, e), s.subscriptions.Len() == 0:
 	case old == nil || old.Token != e.Token || old.State != e.State:
-		news := News{entry: e, Gone: change.New == nil}
-		listener := o.listen(&news)
-		s.count(old, change.New, o.index.Now(), news.Audience)
-		listener(news)
+		after := reachOf(cmp.Or(change.New, old, e).Plan)
+		before := after
+		if old != nil && change.New != nil && old.Plan != e.Plan {
+			before = reachOf(old.Plan)
+		}
+		o.tellOf(s, News{entry: e, Gone: change.New == nil}, before, after)
 	}
 }
 

@@ -98,12 +98,14 @@ func (m *Machine) Restore(r io.Reader, want [32]byte) error {
 		}
 	}
 	defer m.trail.begin().applied.Done()
+	skipped := m.beforeSkipping()
 	if err := m.index.Restore(in, ofIndex); err != nil {
 		return err
 	}
 	s.load(m.index)
 	m.interrupt()
 	m.state.Store(s)
+	skipped()
 	return nil
 }
 

@@ -32,6 +32,8 @@ type state struct {
 	subscribed, reported map[string]int
 	// explicit counts each manager's subscriptions that are not implicit.
 	explicit map[manager]int
+	// constraintBytes is what each manager's constraints store.
+	constraintBytes map[manager]int64
 	// wide counts each provider's subscriptions to each wide box.
 	wide map[string]map[geo.Box]int
 
@@ -64,7 +66,7 @@ var noLocks = btree.Options{NoLocks: true}
 func newState() *state {
 	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
-		strays: newTable[*stray](), explicit: map[manager]int{},
+		strays: newTable[*stray](), explicit: map[manager]int{}, constraintBytes: map[manager]int64{},
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
@@ -131,6 +133,7 @@ func (s *state) replaceReference(old, r *Reference) {
 	defer s.mu.Unlock()
 	if old != nil {
 		s.envelopes.Remove(old.handle)
+		s.countConstraint(old, -1)
 		s.dependents.Delete(dependent{old.Subscription, old.ID})
 	}
 	if r == nil {
@@ -144,9 +147,10 @@ func (s *state) replaceReference(old, r *Reference) {
 	}
 }
 
-// place enters a reference in the index of envelopes, and among its subscription's dependents.
+// place enters a reference in the index of envelopes, in its manager's count, and among its subscription's dependents.
 func (s *state) place(r *Reference) {
 	r.handle = s.envelopes.Insert(r.envelope, r)
+	s.countConstraint(r, +1)
 	if sub := s.subscriptions.get(r.Subscription); sub != nil {
 		s.dependents.Set(dependent{sub.ID, r.ID})
 		s.lapses.Delete(sub.lapse())
@@ -234,27 +238,13 @@ func (s *state) lapse(now int64) {
 	}
 }
 
-// count tells the tally of a change from old to e, either of which may be nil.
-// Time that has passed concerns nobody, so neither does an expiry.
-func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) {
-	if s.subscriptions.Len() == 0 {
-		return
-	}
-	old, e = cmp.Or(old, e), cmp.Or(e, old)
-	after := reachOf(e.Plan)
-	before := after
-	if old.Plan != e.Plan {
-		before = reachOf(old.Plan)
-	}
-	s.countExtents(before, after, e.Kind == index.Restriction, now, audience)
-}
-
 // reachOf is extentOf without the altitudes, which no subscription is matched by.
 func reachOf(p *geo.Plan) extent {
 	start, end := p.Span()
 	return extent{box: p.BoxAround(0, p.Len()), start: start, end: end}
 }
 
+// countExtents tells the tally of a change. Time that has passed concerns nobody, so neither does an expiry.
 func (s *state) countExtents(before, after extent, constraint bool, now int64, audience *tally.Audience) {
 	scope := tally.Scope{Box: after.box, Topics: tally.Intents, Start: max(min(before.start, after.start), now), End: max(before.end, after.end)}
 	if constraint {

@@ -98,13 +98,19 @@ func (s *state) putStray(id index.ID, t *stray) {
 	s.strays.put(s, id, t)
 }
 
-// tellOf counts a change to a native intent that had one extent and has another.
+// tellOf counts a change that no USS tells of, to a reference that had one extent and has another.
 func (m *Machine) tellOf(s *state, news News, before, after extent) {
 	if s.subscriptions.Len() == 0 {
 		return
 	}
 	listener := m.listen(&news)
-	s.countExtents(before, after, false, m.index.Now(), news.Audience)
+	e, now := news.subject(), m.index.Now()
+	// Version 4 counted a standard constraint that its provider deleted as an intent.
+	isConstraint := e.Kind == index.Restriction && (e.Source != index.FromStandard || m.PoolVersion() >= 5)
+	s.countExtents(before, after, isConstraint, now, news.Audience)
+	if s.subscribed[m.provider] > 0 && vacates(before, after, news.Gone, now) {
+		m.vacated.add(e, m.cursor, before)
+	}
 	listener(news)
 }
 

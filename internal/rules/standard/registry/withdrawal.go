@@ -30,14 +30,20 @@ func (n *News) Withdrawal() Withdrawal {
 	return Withdrawal{ID: r.ID.String(), Owner: r.Owner, Kind: r.Kind, Cursor: n.Cursor, Box: x.box, Start: x.start, End: x.end}
 }
 
-// Recall tells of each withdrawal to the base URLs that have not heard as far as it.
+// Recall tells of each withdrawal, and of all sky that this node has lately seen vacated, to the base URLs
+// that have not heard as far as it. All the news is Gone, so only Standing shows a reference that has just moved.
 func (m *Machine) Recall(gone []Withdrawal, heard func(url string) uint64, tell func(News, []tally.Notice)) {
-	readers, now := m.readers(heard), m.index.Now()
+	var saved []vacancy
 	for _, w := range gone {
 		id, _ := index.ParseID(w.ID) // News.Withdrawal wrote it.
-		r := &Reference{Entry: &index.Entry{ID: id, Owner: w.Owner, Kind: w.Kind}, extent: extent{box: w.Box, start: w.Start, end: w.End}}
-		if notices := concerned(readers, w.Kind, r.extent, w.Cursor, now); len(notices) > 0 {
-			tell(News{Cursor: w.Cursor, Gone: true, reference: r}, notices)
+		saved = append(saved, vacancy{id, w.Owner, w.Kind, w.Cursor, extent{box: w.Box, start: w.Start, end: w.End}})
+	}
+	m.trail.last.Load().applied.Wait() // The listener hears of any later change.
+	readers, now := m.readers(heard), m.index.Now()
+	for _, v := range append(saved, m.vacated.list()...) {
+		if notices := concerned(readers, v.kind, v.held, v.cursor, now); len(notices) > 0 {
+			r := &Reference{Entry: &index.Entry{ID: v.id, Owner: v.owner, Kind: v.kind}, extent: v.held}
+			tell(News{Cursor: v.cursor, Gone: true, reference: r}, notices)
 		}
 	}
 }

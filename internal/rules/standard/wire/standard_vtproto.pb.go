@@ -314,6 +314,11 @@ func (m *PutReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConstraintsMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConstraintsMib))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Checked != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checked))
 		i--
@@ -1396,6 +1401,9 @@ func (m *PutReference) SizeVT() (n int) {
 	}
 	if m.Checked != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Checked))
+	}
+	if m.ConstraintsMib != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConstraintsMib))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2581,6 +2589,25 @@ func (m *PutReference) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConstraintsMib", wireType)
+			}
+			m.ConstraintsMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConstraintsMib |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -44,6 +44,8 @@ const (
 type Line struct {
 	provider  string
 	roundTrip func() time.Duration
+	// present is pool time as of what this node has applied.
+	present func() int64
 	// length is len(contenders), for writes to read with no lock.
 	length atomic.Int32
 
@@ -69,6 +71,8 @@ type contender struct {
 	rivals []*contender
 	// round shares turns among managers: each has one turn in a round, however many it asks for.
 	round int
+	// lostAt is the pool time of its latest refusal.
+	lostAt int64
 	// These two are set once the turn has begun.
 	since time.Time
 	lapse *time.Timer
@@ -93,9 +97,25 @@ func (p *contender) hasTurn() bool { return p.lapse != nil }
 
 // New returns the line at one of a provider's nodes, which follows that node's registry.
 func New(provider string, m *registry.Machine) *Line {
-	l := &Line{provider: provider, roundTrip: func() time.Duration { return m.Index().Charter().RoundTrip() }}
+	l := &Line{provider: provider, present: m.Index().Present, roundTrip: func() time.Duration { return m.Index().Charter().RoundTrip() }}
 	m.WatchRaces(l.note)
 	return l
+}
+
+// lock takes mu, and drops the writers that have gone.
+//
+// A node that restarts or wakes applies refusals from minutes ago, and would give each loser a turn. But a writer that
+// still waits is answered within longestWait, and tries again. So one whose last refusal is much older by pool time has gone.
+func (l *Line) lock() {
+	l.mu.Lock()
+	if len(l.contenders) == 0 {
+		return
+	}
+	since := l.present() - (longestWait + 2*l.turn()).Microseconds()
+	hasGone := func(p *contender) bool { return p.lostAt < since }
+	if slices.ContainsFunc(l.contenders, hasGone) {
+		l.remove(hasGone)
+	}
 }
 
 // GiveWay comes before a write of priority 0 is proposed. It waits for the turns that the write could spoil.
@@ -106,7 +126,7 @@ func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
 	}
 	wanted := skyOf(plan)
 	var turns []event
-	l.mu.Lock()
+	l.lock()
 	for _, p := range l.contenders {
 		if p.hasTurn() && p.write != (write{l.provider, id}) && p.sky.meets(&wanted) {
 			turns = append(turns, p.left)
@@ -119,7 +139,7 @@ func (l *Line) GiveWay(ctx context.Context, id index.ID, plan *geo.Plan) {
 // AwaitTurn comes before a refusal for a key is answered. It reports whether the
 // write is in the line. The caller must then list afresh what the key lacks.
 func (l *Line) AwaitTurn(ctx context.Context, id index.ID) bool {
-	l.mu.Lock()
+	l.lock()
 	p := l.find(write{l.provider, id})
 	l.mu.Unlock()
 	if p != nil {
@@ -143,7 +163,7 @@ func (l *Line) AwaitView(ctx context.Context, provider, manager string, area *ge
 
 // nextOf returns nil if the query may be for a turn that has begun.
 func (l *Line) nextOf(provider, manager string, area sky) (next *contender) {
-	l.mu.Lock()
+	l.lock()
 	defer l.mu.Unlock()
 	for _, p := range l.contenders {
 		switch {
@@ -180,7 +200,7 @@ func await(ctx context.Context, limit time.Duration, events ...event) {
 
 // note follows the log.
 func (l *Line) note(r registry.Race) {
-	l.mu.Lock()
+	l.lock()
 	defer l.mu.Unlock()
 	w := write{r.Provider, r.ID}
 	switch p := l.find(w); {
@@ -192,8 +212,8 @@ func (l *Line) note(r registry.Race) {
 	case !r.Lost:
 		l.losers.forget(w)
 		l.end(p, r.Won)
-	case p.hasTurn(): // One that loses again keeps its position, or what is left of its turn.
-		p.queried = false
+	default: // One that loses again keeps its position, or what is left of its turn.
+		p.lostAt, p.queried = l.present(), p.queried && !p.hasTurn()
 	}
 }
 
@@ -206,7 +226,7 @@ func (l *Line) find(w write) *contender {
 
 // join puts a loser in the line, if it is due a turn.
 func (l *Line) join(r registry.Race, lostBefore bool) {
-	p := &contender{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan)}
+	p := &contender{write: write{r.Provider, r.ID}, manager: r.Manager, sky: skyOf(r.Plan), lostAt: l.present()}
 	p.sky.narrow(r.Missing)
 	held := 0
 	for _, other := range l.contenders {
@@ -244,8 +264,12 @@ func (l *Line) end(ended *contender, committed bool) {
 	if ended.hasTurn() && !committed {
 		l.waste.charge(ended, min(1, float64(time.Since(ended.since))/float64(l.turn())))
 	}
+	l.remove(func(p *contender) bool { return p == ended || l.waste.bars(p) })
+}
+
+func (l *Line) remove(leaves func(*contender) bool) {
 	l.contenders = slices.DeleteFunc(l.contenders, func(p *contender) bool {
-		if p != ended && !l.waste.bars(p) {
+		if !leaves(p) {
 			return false
 		}
 		for _, rival := range p.rivals {
@@ -283,7 +307,7 @@ func (l *Line) advance() {
 }
 
 func (l *Line) lapsed(p *contender) {
-	l.mu.Lock()
+	l.lock()
 	defer l.mu.Unlock()
 	if l.find(p.write) == p {
 		l.end(p, false)

@@ -1,0 +1,100 @@
+package f3548
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// skipByASnapshot applies a command at bravo alone, and gives alpha the state that follows.
+func (r *rig) skipByASnapshot(command []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bravo := r.nodes["bravo"].machine
+	bravo.Apply("bravo", bravo.Prepare("bravo", command))
+	var saved bytes.Buffer
+	write, release := bravo.Snapshot()
+	defer release()
+	require.NoError(r, write(&saved))
+	require.NoError(r, r.nodes["alpha"].machine.Restore(&saved, bravo.Hash()))
+}
+
+func (r *rig) moving(e *index.Entry, to spot) []byte {
+	plan, err := geo.NewPlan([]geo.Volume{r.geo(to)})
+	require.NoError(r, err)
+	return index.Encode(&index.Commit{ID: e.ID, IfMatch: e.Token, Basis: r.nodes["bravo"].machine.Seq(), Source: index.FromRaw, Plan: plan})
+}
+
+func TestWithdrawalsBetweenTwoNotifiersArePosted(t *testing.T) {
+	t.Parallel()
+	r, uss := newSubscriber(t)
+	close(uss.next)
+	r.nodes["alpha"].book.gated.Store(true)
+	one, two := twoRivals(r)
+	one.subscribe(r.watch(spot{}, uss.url))
+	var gone, told []string
+	r.betweenNotifiers(func() {
+		for range maxGone + 1 {
+			f := two.create(r.intent(spot{}))
+			id, _ := index.ParseID(f.id)
+			require.NoError(t, r.nodes["bravo"].server.Cancel(attempts.AsDuty(t.Context()), id, f.token()))
+			gone = append(gone, f.id)
+		}
+	})
+	for range gone {
+		post := uss.post(t)
+		require.False(t, post.Get("operational_intent").Exists())
+		told = append(told, post.Get("operational_intent_id").String())
+	}
+	require.Equal(t, gone, told)
+}
+
+func TestAMoveThatANotifierMissesIsPostedForBothAreas(t *testing.T) {
+	for name, miss := range map[string]func(*rig, []byte){
+		"between two notifiers": func(r *rig, move []byte) { r.betweenNotifiers(func() { r.apply("bravo", move) }) },
+		"by a snapshot":         (*rig).skipByASnapshot,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, uss := newSubscriber(t)
+			close(uss.next)
+			r.nodes["alpha"].book.gated.Store(true)
+			one, far := r.client("alpha", "one", allScopes), spot{eastM: 20_000}
+			both := []string{one.subscribe(r.watch(spot{}, uss.url)).id, one.subscribe(r.watch(far, uss.url)).id}
+			e := r.reserve(spot{}, 0).Entry
+			uss.requireToldOf(t, e.ID)
+			r.awaitProgress(0)
+			miss(r, r.moving(e, far))
+			post := uss.post(t)
+			require.EqualValues(t, 2, post.Get("operational_intent.reference.version").Int())
+			require.ElementsMatch(t, both, post.Get("subscriptions.#.subscription_id").Value())
+		})
+	}
+}
+
+func TestAnOwedMoveOutlastsLaterMovesAndItsNotifier(t *testing.T) {
+	t.Parallel()
+	r, uss := newSubscriber(t)
+	r.nodes["alpha"].book.gated.Store(true)
+	var isBack atomic.Bool
+	one, url := r.client("alpha", "one", allScopes), uss.behind(t, func(gjson.Result) bool { return !isBack.Load() })
+	left := one.subscribe(r.watch(spot{}, url)).id
+	one.subscribe(r.watch(spot{eastM: 20_000}, url))
+	id := r.reserve(spot{}, 0).Entry.ID
+	for _, floorM := range []float64{0, 50} {
+		r.apply("bravo", r.moving(r.nodes["bravo"].machine.Index().Get(id), spot{eastM: 20_000, floorM: floorM}))
+	}
+	require.Eventually(t, func() bool { return r.notifications("failed") > 3 }, time.Minute, time.Millisecond)
+	r.reserve(spot{eastM: 40_000}, 0) // So that the record is written again.
+	r.awaitProgress(1)
+	r.betweenNotifiers(func() { isBack.Store(true) })
+	require.Contains(t, uss.post(t).Get("subscriptions.#.subscription_id").Value(), left)
+}
