@@ -16,6 +16,9 @@ import (
 // lostAfter is how long the drone of a closed flight may be silent before its escort gives up warning it.
 const lostAfter = time.Minute
 
+// trailLife is how long after its plan the pool still gives an expired flight's drone a hazard.
+const trailLife = 10 * time.Minute
+
 // lastLanding is the operator's word on which landing ends a flight.
 //
 // Volumes cannot say that: a round trip and a one-way trip may book the very same ones.
@@ -71,6 +74,12 @@ func isOver(flight *client.Flight, now time.Time) bool {
 	return flight.State == client.StateEnded || (flight.State == client.StateCancelled && now.After(endOf(flight.Volumes)))
 }
 
+// mayHaveExpired reports whether a flight may have lately ended only because its plan ran out. Its drone may be late at a stop.
+func mayHaveExpired(flight *client.Flight, now time.Time) bool {
+	since := now.Sub(endOf(flight.Volumes))
+	return flight.State == client.StateEnded && since > -maxLead && since < trailLife
+}
+
 // follow reads the flight, ends it after its last landing, and reports whether nothing is left to do.
 func (e *escort) follow(ctx context.Context) (over bool) {
 	flight, err := e.provider.Flight(ctx, e.id)
@@ -87,6 +96,8 @@ func (e *escort) follow(ctx context.Context) (over bool) {
 	lost := min(now.Sub(e.heardAt), now.Sub(e.began)) > lostAfter
 	e.mu.Unlock()
 	switch {
+	case mayHaveExpired(flight, now) && !finished:
+		return false
 	case isOver(flight, now):
 		e.abandoned = lost && !down
 		return down || lost

@@ -176,3 +176,19 @@ func TestALandingThatThePlanRulesOutIsNotCounted(t *testing.T) {
 		})
 	}
 }
+
+func TestADroneThatTakesOffAfterItsFlightHasExpiredIsReported(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.flight.Volumes = []client.Volume{over(0, 0, 80), over(100, 0, 90)}
+		r.run(Bridge{Landings: 2})
+		r.trip(10, 0)
+		r.flight.State = client.StateEnded
+		r.sleep(2 * time.Minute)
+		r.takeOff()
+		require.Equal(r, client.StatusAirborne, r.last().Status)
+		require.Contains(r, r.texts, "Airpact: flight has ended, no clearance")
+		r.land()
+		r.stay(480)
+		require.True(r, r.finished)
+	})
+}

@@ -89,11 +89,12 @@ func (e *escort) hear(f frame.Frame) {
 }
 
 // report sends the newest position. None is queued, since a newer one says more.
+// A closed flight's reports get 410, but still move its hazard.
 func (e *escort) report(ctx context.Context) {
 	e.mu.Lock()
-	at, state := e.drone.report, e.flight.State
+	at := e.drone.report
 	e.mu.Unlock()
-	if state == client.StateEnded || !at.Time.After(e.reported) || !timely(at.Time, time.Now()) {
+	if !at.Time.After(e.reported) || !timely(at.Time, time.Now()) {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)
