@@ -13,3 +13,5 @@ The load generator now expects 410 from a hopping drone whose plan is over, and 
 **Cost.** Each such flight keeps a small entry for ten minutes. A drone that waits on the ground for longer than that needs a new flight, as does one that was never activated.
 
 **Tests.** `TestADroneThatTakesOffAfterItsPlanHasRunOutGetsAHazard` and `TestAnActivatedFlightThatExpiresLeavesATrail`. Both failed before the fix.
+
+**The bridge.** `airpact mavlink` reported no flight that had ended, and left once its drone was down. It now reports whatever the flight's state, and stays for those ten minutes unless it has counted the last landing. `TestADroneThatTakesOffAfterItsFlightHasExpiredIsReported` shows that.

@@ -73,9 +73,15 @@ func TestAMoveThatANotifierMissesIsPostedForBothAreas(t *testing.T) {
 			uss.requireToldOf(t, e.ID)
 			r.awaitProgress(0)
 			miss(r, r.moving(e, far))
-			post := uss.post(t)
-			require.EqualValues(t, 2, post.Get("operational_intent.reference.version").Int())
-			require.ElementsMatch(t, both, post.Get("subscriptions.#.subscription_id").Value())
+			told := map[string]bool{}
+			for len(told) < len(both) { // The first post may leave before the second area has been worked out.
+				post := uss.post(t)
+				require.EqualValues(t, 2, post.Get("operational_intent.reference.version").Int())
+				for _, id := range post.Get("subscriptions.#.subscription_id").Array() {
+					require.Contains(t, both, id.Str)
+					told[id.Str] = true
+				}
+			}
 		})
 	}
 }
