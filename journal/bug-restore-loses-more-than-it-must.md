@@ -10,6 +10,8 @@ A book that was in use, or had been cut, took nothing from a backup, since [merg
 
 Steps reach the book up to 250 ms late, or seconds on a bare majority. So a flight that was filed just before a backup had only `unrecorded` in its restored timeline. A backup now ends with the steps that its node still holds. 89deb96 leaves those records out. Test: `TestABackupHasTheStepsThatItsBookHasYetToGet`.
 
+At first those included a flag that a restarted node had found again, whose vaguer date then replaced the first. A flag that the book has is now left out. Test: `TestABackupKeepsTheFirstDateOfAFlagThatIsFoundAgain`.
+
 ## A lost book was said to wait for a gate
 
 An empty book has the first version, so status said that it waited for the pool's gate to be certified. That is now said only of a book that runs. Test: `TestALostBookIsNotSaidToWaitForAGate`.
