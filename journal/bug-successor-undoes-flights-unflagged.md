@@ -10,8 +10,12 @@
 
 Comparing cursors alone would not do, since the successor's cursor soon passes the backup's. Nor is every unrelated version a loss: after the retention period, a later flight may have the id.
 
-**Cost.** One lookup for each flight of a backup. No format changes.
+**What that left.** A flight whose older plan had run out in the successor, and whose tombstone had gone, read as `ended` with no flag. A lost restriction or raw reservation read as a plain 404. Listing those in the backup was not enough: they leave no tombstone, so one that was lifted since would read as undone too.
 
-**What remains.** A flight whose older plan has run out in the successor, and whose tombstone has gone, reads as `ended` and `unrecorded`. It cannot be activated. A backup has no restrictions or raw reservations, so a lost one reads as a plain 404. Listing them in the backup would not be enough: they leave no tombstone, so one that was lifted since would read as undone too.
+**Second fix.** From pool version 5, the index notes the cursor and command at which each successor began. A backup says how many successions came before it, and lists the provider's raw entries. Whatever a backup has from past the next succession's cursor never reached the successor. The restore flags it, unless the successor has written that entry or set since. Only the set of an imported zone is flagged, since the next import would not lift a zone's own flag.
 
-**Test.** `TestARestoreIntoASuccessorFlagsTheFlightsWhoseChangesItLacks`. `TestKnownIssueASuccessorLosesACertifiedRawEntryUnflagged` shows the rest.
+**Cost.** One lookup for each flight of a backup. A backup passes over the index once more, and has a short record for each raw entry. A snapshot of version 5 has two numbers for each succession, and their count.
+
+**What remains.** A successor that is founded before the gate notes nothing, since 89deb96 must be able to read its snapshot. A backup lists only live entries, so a lost removal is not flagged, nor an import that only lifted zones. Those entries read as live, which they are. Lost terms are not flagged either. Neither was tried. A backup of the old pool that is restored a second time flags an entry again, if that was put back and lifted in between.
+
+**Test.** `TestARestoreIntoASuccessorFlagsTheFlightsWhoseChangesItLacks`, `TestARestoreIntoASuccessorFlagsAChangedFlightThatIsForgottenThere`, `TestARestoreIntoASuccessorFlagsTheRawEntriesThatItLacks` and `TestSuccessionsOutlastASnapshot`. `TestKnownIssueASuccessorFromBeforeTheGateLosesARawEntryUnflagged` and `TestKnownIssueASuccessorBringsBackARemovedRawEntryUnflagged` show the rest.

@@ -4,6 +4,7 @@ package provider_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,9 +48,9 @@ func TestKnownIssueARestoreGuessesHowAForgottenFlightClosed(t *testing.T) {
 }
 
 // A log that drops what it had certified stands for a successor.
-func TestKnownIssueASuccessorLosesACertifiedRawEntryUnflagged(t *testing.T) {
+func TestKnownIssueASuccessorFromBeforeTheGateLosesARawEntryUnflagged(t *testing.T) {
 	var flagged bool
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
 		a, id := w.Node("alpha-1"), index.ID{1}
 		w.Weaken()
 		w.Certify()
@@ -57,6 +58,7 @@ func TestKnownIssueASuccessorLosesACertifiedRawEntryUnflagged(t *testing.T) {
 		require.NoError(w, err)
 		saved := w.backUp(a)
 		w.Undo()
+		require.NoError(w, a.Index.Succeed(a.Index.Charter()))
 		w.foundBook(a)
 		w.restore(a, saved)
 		require.Nil(w, a.Index.Get(id))
@@ -64,4 +66,45 @@ func TestKnownIssueASuccessorLosesACertifiedRawEntryUnflagged(t *testing.T) {
 		require.NoError(w, err)
 	})
 	known.Issue(t, flagged, "a certified reservation is gone, and does not read as undone")
+}
+
+func TestKnownIssueASuccessorBringsBackARemovedRawEntryUnflagged(t *testing.T) {
+	var flagged bool
+	inPool(t, options{}, func(w world) {
+		a, id := w.Node("alpha-1"), index.ID{1}
+		_, _, err := a.Commit(w.ctx(), admin, id, w.here(0.01))
+		require.NoError(w, err)
+		w.Weaken()
+		w.Certify()
+		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
+		saved := w.backUp(a)
+		w.Undo()
+		require.NoError(w, a.Index.Succeed(a.Index.Charter()))
+		w.foundBook(a)
+		w.restore(a, saved)
+		require.NotNil(w, a.Index.Get(id))
+		flagged, err = a.Lineage().RawAnswers().Undone(w.ctx(), provider.Subject{Entry: id})
+		require.NoError(w, err)
+	})
+	known.Issue(t, flagged, "a reservation whose removal was certified is back, and does not read as undone")
+}
+
+func TestKnownIssueARestoreGuessesWhetherACustodianDeclaredAgain(t *testing.T) {
+	var flagged bool
+	inPool(t, options{}, func(w world) {
+		b := w.Node("bravo-1")
+		id := w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		w.declareAsCustodian(b, id, inBravo)
+		w.Undo()
+		require.True(w, w.listedUndone(b))
+		saved := w.backUp(b)
+		w.declareAsCustodian(b, id, inBravo)
+		require.False(w, w.listedUndone(b))
+		w.loseBook(b, "")
+		w.restore(b, saved)
+		flagged = w.listedUndone(b)
+	})
+	known.Issue(t, !flagged, "a declaration that was made again, at the cursor of the lost one, reads as undone")
 }

@@ -46,6 +46,26 @@ func (r restorer) HeldSteps() []book.Put { return r.Timelines.Held() }
 
 func (restorer) Descends(e, was *index.Entry) bool { return descends(e, was) }
 
+func (r restorer) FlagFlight(told, stands *index.Entry) []book.Put {
+	return r.correction(&records.Told{Entry: told}, stands).Puts
+}
+
+func (r restorer) FlagRaw(raw backup.Raw) []book.Put {
+	subject := Subject{Entry: raw.ID, Authority: raw.Authority}
+	return r.flagAnswer(RawAnswer{Subject: subject, Place: raw.Granted, Token: raw.Token, Expires: raw.Expires, ZoneOf: raw.Set})
+}
+
+func (r restorer) FlagSet(zone backup.Raw) []book.Put {
+	return r.flagAnswer(RawAnswer{Subject: Subject{Authority: zone.Authority, Set: zone.Set}, Place: zone.Edition})
+}
+
+func (r restorer) flagAnswer(answer RawAnswer) []book.Put {
+	r.logger.Warn("the successor lacks a restriction, a raw reservation or an import",
+		"reservation", answer.Entry, "authority", answer.Authority, "set", answer.Set)
+	value, _ := json.Marshal(answerNote{RawAnswer: answer, Undone: true}) // It cannot fail.
+	return records.Note(answer.noteName(), value, r.index.Present())
+}
+
 func (r restorer) HasLost(e *index.Entry, v records.Version) (bool, error) {
 	if v.Fingerprint == (index.Fingerprint{}) { // It keeps only a name.
 		return false, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -40,5 +41,30 @@ func TestARestoreIntoASuccessorFlagsTheFlightsWhoseChangesItLacks(t *testing.T) 
 		require.Equal(w, "undone", w.fails(http.StatusConflict, errorOf(a.Activate(w.ctx(), operator, "changed", ""))).Code)
 		lost := w.read(a, "filed")
 		require.Equal(w, []any{index.Cancelled, w.request(0.07).Details}, []any{lost.Entry.State, lost.Details})
+	})
+}
+
+func TestARestoreIntoASuccessorFlagsAChangedFlightThatIsForgottenThere(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		changed := w.file(a, operator, "changed", &provider.Request{Plan: w.plan(0, time.Minute, 0.01)})
+		w.file(a, operator, "same", &provider.Request{Plan: w.plan(0, time.Minute, 0.02)})
+		w.Weaken()
+		w.Certify()
+		require.True(w, w.file(a, operator, "changed", replacing(changed, w.request(0.03))).Certified)
+		saved := w.backUp(a)
+		w.Undo()
+		require.NoError(w, a.Index.Succeed(a.Index.Charter()))
+		w.wait(2 * time.Minute)
+		require.Nil(w, a.Index.Get(changed.Entry.ID))
+		w.foundBook(a)
+		w.restore(a, saved)
+		for range 2 {
+			require.Equal(w, []string{"changed"}, w.undoneListed(a, false))
+			require.Equal(w, []string{"changed"}, w.undoneNews(a))
+			read := w.read(a, "changed")
+			require.Equal(w, []any{index.Ended, true}, []any{read.Entry.State, read.Undone})
+			w.wait(time.Minute)
+		}
 	})
 }

@@ -9,7 +9,7 @@
 // The book serves nobody while it is filled (state.go). The last step replaces every pass and end secret,
 // retires the built-in credentials, and opens the book (restore.go). Flights are the one thing
 // that a restore can learn more of, since the index has moved on without the book (flights.go), or lacks
-// some of their changes (undone.go). Their details are all that a book in use takes from a backup (details.go).
+// some of their changes (undone.go, successor.go). Their details are all that a book in use takes from a backup (details.go).
 package backup
 
 import (
@@ -58,6 +58,11 @@ type Provider interface {
 	HeldSteps() []book.Put
 	// Descends reports whether e is the same version of a flight as was, or followed from it.
 	Descends(e, was *index.Entry) bool
+	// FlagFlight returns the records that flag a flight as undone, whose operator was told of another version than the one that stands.
+	FlagFlight(told, stands *index.Entry) []book.Put
+	// FlagRaw returns those that flag a raw entry, and FlagSet those that flag the import of its set.
+	FlagRaw(Raw) []book.Put
+	FlagSet(Raw) []book.Put
 	// HasLost reports whether v has the details of e, and the local book does not.
 	HasLost(e *index.Entry, v records.Version) (bool, error)
 	// Retention is how long a closed flight's records are kept.
@@ -137,7 +142,7 @@ func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 		}
 		addFlights(entries, k.index, k.id)
 		k.addHeld(held)
-		extra := entryRecords(entries)
+		extra := append(entryRecords(entries), successorRecords(k.index, k.id)...)
 		for key, value := range held {
 			extra = append(extra, book.Put{Key: heldPrefix + key, Value: value})
 		}
@@ -155,7 +160,8 @@ func (k *Keeper) addHeld(into map[string][]byte) {
 func SaveStopped(provider string, b *book.Machine, x *index.Index, w io.Writer) error {
 	entries := map[index.ID]*index.Entry{}
 	addFlights(entries, x, provider)
-	return b.Backup(Owner(x.Charter().Pool, provider), func() []book.Put { return entryRecords(entries) }, w)
+	extra := append(entryRecords(entries), successorRecords(x, provider)...)
+	return b.Backup(Owner(x.Charter().Pool, provider), func() []book.Put { return extra }, w)
 }
 
 func entryRecords(entries map[index.ID]*index.Entry) (extra []book.Put) {

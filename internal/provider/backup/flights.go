@@ -25,6 +25,10 @@ type flights struct {
 	stillIndexed map[index.ID]*index.Entry
 	// undone has the versions that the index lacks, once they have been reconciled.
 	undone map[index.ID]*index.Entry
+	// flags has the records that flag the other undone flights, which the index has forgotten.
+	flags []book.Put
+	// successions is how many led to the backup's pool.
+	successions uint
 }
 
 func (k *Keeper) readFlights(source Source) (*flights, error) {
@@ -42,6 +46,9 @@ func (k *Keeper) readFlights(source Source) (*flights, error) {
 					f.stillIndexed[id] = e
 				}
 			}
+		}
+		if key == successionsKey {
+			return decode(value, &f.successions)
 		}
 		if strings.HasPrefix(key, entryPrefix) {
 			e, err := index.DecodeEntry(value)
@@ -73,7 +80,7 @@ func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID
 			f.entries[e.ID] = e
 		}
 	}
-	dropped := k.index.Dropped(k.id)
+	dropped, succession := k.index.Dropped(k.id), k.successionSince(f)
 	f.undone = k.undone(f, gone, dropped)
 	for id, last := range f.entries {
 		if _, archived := f.archived[id]; archived || gone[id] || f.undone[id] != nil {
@@ -89,6 +96,9 @@ func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID
 			}
 		}
 		standIns = append(standIns, records.ArchiveLost(last, k.index.Present())...)
+		if succession != nil && succession.Lacks(f.entries[id]) { // It closed there with an earlier version.
+			f.flags = append(f.flags, k.provider.FlagFlight(f.entries[id], last)...)
+		}
 	}
 	return gone, standIns, nil
 }

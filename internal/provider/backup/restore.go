@@ -178,6 +178,13 @@ func (r *restore) fill(ctx context.Context, flights *flights) error {
 			return err
 		}
 	}
+	notes, err := r.lostRaw(r.source, r.successionSince(flights))
+	if err != nil {
+		return err
+	}
+	if err := r.addAll(ctx, append(notes, flights.flags...)); err != nil {
+		return err
+	}
 	return r.flush(ctx)
 }
 

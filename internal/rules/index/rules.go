@@ -194,6 +194,7 @@ func (x *Index) Succeed(next *charter.Charter) error {
 	if err == nil {
 		old := s.rules.Load().charter
 		s.amendedBy = [32]byte{}
+		s.noteSuccession()
 		s.orphanRestrictions(old, next)
 		s.setRules(r.withTerms(s.termsUnder(r)))
 		s.noteKeys(old, next)

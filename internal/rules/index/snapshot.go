@@ -48,6 +48,7 @@ func (s *state) fields(k *codec) {
 	s.setFields(k)
 	if k.gated >= 5 {
 		k.array(s.amendedBy[:])
+		s.successionFields(k)
 	}
 	terms := s.accountFields(k)
 	switch {
@@ -118,7 +119,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
 	head.solids, head.sets = slices.Clone(s.solids), maps.Clone(s.sets)
 	head.rules.Store(s.rules.Load())
-	head.amendedBy = s.amendedBy
+	head.amendedBy, head.successions = s.amendedBy, s.successions
 	head.setEdition(s.edition())
 	for id, a := range s.accounts {
 		head.accounts[id] = new(*a)

@@ -74,6 +74,8 @@ type state struct {
 	switching chan struct{}
 
 	amendedBy [32]byte // the digest of the last amendment, or zero
+	// successions only grows, so a snapshot can share it.
+	successions []Succession
 }
 
 // table is ordered by ID, and copies itself lazily for snapshots and wide reads.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/json"
 	"testing"
 
 	"github.com/google/uuid"
@@ -32,13 +33,82 @@ func TestARestoreCallsARestrictionUndoneOnlyIfItStillIs(t *testing.T) {
 		put(putAgain)
 		settle()
 
-		require.NoError(t, n.Book.Do(ctx, book.Txn{DeleteRanges: []book.Range{{}}}))
-		require.NoError(t, n.CheckSettings(ctx))
-		require.NoError(t, errOf(n.Backups.RestoreFile(ctx, "test", &saved)))
+		p.refill(t, &saved)
 		for _, id := range []string{lifted, undone, putAgain} {
 			flagged, err := n.Lineage().RawAnswers().Undone(ctx, provider.Subject{Entry: index.ID(uuid.MustParse(id))})
 			require.NoError(t, err)
 			require.Equal(t, id == undone, flagged, id)
 		}
 	})
+}
+
+// refill empties a node's book, and restores a backup.
+func (p weakPool) refill(t *testing.T, saved *bytes.Buffer) {
+	n, ctx := p.Node("alpha-1"), attempts.AsDuty(t.Context())
+	require.NoError(t, n.Book.Do(ctx, book.Txn{DeleteRanges: []book.Range{{}}}))
+	require.NoError(t, n.CheckSettings(ctx))
+	require.NoError(t, errOf(n.Backups.RestoreFile(ctx, "test", saved)))
+}
+
+// A log that drops what it had certified stands for a successor.
+func TestARestoreIntoASuccessorFlagsTheRawEntriesThatItLacks(t *testing.T) {
+	for _, kind := range []string{"/v1/restrictions/", "/v1/reservations/"} {
+		for _, ofOldPool := range []bool{true, false} {
+			eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+				const kept, lifted, changed, added, putAgain, later = 1, 2, 3, 4, 5, 6
+				n, ctx := p.Node("alpha-1"), attempts.AsDuty(t.Context())
+				path := func(id byte) string { return kind + uuid.UUID{id}.String() }
+				importInto := func(set string, zone int) {
+					p.says(200, "PUT", "/v1/geozones/"+set, "", json.RawMessage(zonesOver(zone, zone+1)))
+				}
+				for _, id := range []byte{kept, changed, lifted} {
+					p.says(201, "PUT", path(id), "", volumesFromNow(int(id)))
+				}
+				importInto("kept", 10)
+				p.Weaken()
+				p.Certify()
+				p.says(201, "PUT", path(added), "", volumesFromNow(added))
+				p.says(200, "PUT", path(changed), "*", volumesFromNow(0))
+				p.says(201, "PUT", path(putAgain), "", volumesFromNow(putAgain))
+				importInto("lost", 12)
+				importInto("again", 14)
+				var saved bytes.Buffer
+				require.NoError(t, n.Backups.Save(ctx, "test", &saved))
+				p.Undo()
+				require.NoError(t, n.Index.Succeed(n.Index.Charter()))
+				settle()
+				p.says(201, "PUT", path(putAgain), "", volumesFromNow(putAgain))
+				p.says(201, "PUT", path(later), "", volumesFromNow(later))
+				importInto("again", 14)
+				if !ofOldPool {
+					saved.Reset()
+					require.NoError(t, n.Backups.Save(ctx, "test", &saved))
+				}
+				p.says(200, "DELETE", path(lifted), "", nil)
+				p.says(200, "DELETE", path(later), "", nil)
+				p.refill(t, &saved)
+				settle()
+
+				flagged := func(subject provider.Subject) bool {
+					undone, err := n.Lineage().RawAnswers().Undone(ctx, subject)
+					require.NoError(t, err)
+					return undone
+				}
+				for id := byte(kept); id <= later; id++ {
+					require.Equal(t, ofOldPool && (id == added || id == changed), flagged(provider.Subject{Entry: index.ID{id}}), id)
+				}
+				authority := ""
+				all, _ := n.Index.All()
+				for e := range all {
+					authority = max(authority, e.Authority)
+				}
+				for _, set := range []string{"kept", "lost", "again"} {
+					require.Equal(t, ofOldPool && set == "lost", flagged(provider.Subject{Authority: authority, Set: set}), set)
+				}
+				answer := provider.AnswerOf(n.Index.Get(index.ID{changed}))
+				require.NoError(t, n.Lineage().RawAnswers().Tell(ctx, answer, true))
+				require.False(t, flagged(answer.Subject), "the next answer lifts the flag")
+			})
+		}
+	}
 }
