@@ -190,8 +190,10 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 	if alone := &d.identity.alone; !slow && d.fliesAlone(now) {
 		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
 	}
+	// A stranger that flies is reported, since only reports move a hazard, and it may be the drone with a new battery.
+	flies := d.fliesAlone(now) || (!slow && (d.saysArmed || d.saysFlying(now)))
 	switch {
-	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow):
+	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow) && !flies:
 		return replaced
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
@@ -216,6 +218,7 @@ func (d *drone) take(at client.Position, slow bool, now time.Time) {
 	}
 	if d.stage == flying {
 		d.identity.flew = d.clock.booted
+		d.identity.mayBeSwapped = d.identity.mayBeSwapped || sameBoot(d.clock.booted, d.identity.stranger)
 		d.travelled = d.travelled || distanceM(at.Point, d.tookOff) > samePlaceM
 	}
 	switch {

@@ -47,6 +47,9 @@ func (l lastLanding) reached(d *drone, plan []client.Volume) bool {
 	if l.number == 0 || !reflect.DeepEqual(plan, l.plan) { // A new plan may have more stops.
 		return false
 	}
+	if d.identity.mayBeSwapped {
+		return false
+	}
 	counted := 0
 	for _, made := range d.landings {
 		if made.mayBePlanned(plan) {

@@ -31,6 +31,8 @@ type identity struct {
 	climbMS float64
 	// stranger is the boot time of the latest autopilot that first showed itself away from where the drone was lost.
 	stranger time.Time
+	// mayBeSwapped is whether a stranger has been reported. The drone that was lost may then be in the air still.
+	mayBeSwapped bool
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
 	alone    solo
@@ -91,7 +93,7 @@ func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 // isStranger reports whether an autopilot that has booted since the drone was last heard in the air may be another drone's.
 //
 // A spare on its pad looks like the drone with a new battery, and may go on to fly the same route.
-// So an autopilot is the drone's only if its very first position takes up where the drone left off.
+// So an autopilot is surely the drone's only if its very first position takes up where the drone left off.
 func (i *identity) isStranger(booted time.Time, at client.Position, slow bool) bool {
 	if sameBoot(booted, i.flew) {
 		return false

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 )
@@ -32,4 +34,33 @@ func TestKnownIssueATwinThatIsFirstHeardOnceADroneIsLostIsTakenForIt(t *testing.
 		kept = r.ends == 0
 	})
 	known.Issue(t, kept, "a spare's landing ends the flight of a drone that is in the air")
+}
+
+func TestKnownIssueASpareThatFliesOnceADroneIsLostIsReportedAsIt(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.run(Bridge{Landings: 1})
+		r.loseAndSwap(17)
+		r.trip(35, 0)
+		kept = r.last().Time.Before(r.booted)
+	})
+	known.Issue(t, kept, "a spare's reports free the place of a drone that is in the air")
+}
+
+func TestKnownIssueAGlitchJustAfterLostFramesDeclaresAParkedDrone(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.run(Bridge{})
+		r.stay(30)
+		r.armed, r.alter = true, losing[message.Message]
+		r.stay(15)
+		r.mend()
+		for _, r.northM = range []float64{0, 300, 0} {
+			r.stay(1)
+		}
+		r.armed = false
+		r.stay(60)
+		kept = r.declarations == 0
+	})
+	known.Issue(t, kept, "a drone that never left its pad is declared")
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -63,19 +65,62 @@ func TestANearSpareNeverPassesForTheDroneInTheAir(t *testing.T) {
 	}
 }
 
-func TestADroneThatBootsAfterAnotherIsLostIsNotTakenForIt(t *testing.T) {
+// loseAndSwap leaves the drone hovering unheard. From then on the rig is a spare that has just booted on the first pad.
+func (r *rig) loseAndSwap(outS int) {
+	r.takeOff()
+	r.move(outS, 10, 0)
+	r.sleep(10 * time.Second)
+	r.truth, r.armed, r.booted = truth{}, false, time.Now()
+}
+
+func TestADroneThatBootsAfterAnotherIsLostNeverEndsItsFlight(t *testing.T) {
 	for _, outS := range []int{0, 17, 300} {
 		simulate(t, func(r *rig) {
 			r.run(Bridge{Landings: 1})
-			r.takeOff()
-			r.move(outS, 10, 0)
-			r.sleep(10 * time.Second) // It hovers there unheard, and from now on the rig is a spare on the first pad.
-			r.truth, r.armed, r.booted = truth{}, false, time.Now()
+			r.loseAndSwap(outS)
+			r.stay(60)
+			require.True(r, r.last().Time.Before(r.booted))
+			require.Contains(r, r.news, string(replaced))
 			r.trip(35, 0)
 			require.Zero(r, r.ends)
-			require.True(r, r.last().Time.Before(r.booted))
 			require.Equal(r, client.StateNonconforming, r.flight.State)
-			require.Contains(r, r.news, string(replaced))
 		})
+	}
+}
+
+func TestADroneWithANewBatteryIsReportedAfterAnUnheardLanding(t *testing.T) {
+	for _, unheardS := range []int{0, 100} {
+		for _, takeOff := range []string{"heard", "unheard", "undetected"} {
+			t.Run(fmt.Sprint(unheardS, " ", takeOff), func(t *testing.T) {
+				simulate(t, func(r *rig) {
+					r.run(Bridge{})
+					r.takeOff()
+					r.alter = losing[message.Message]
+					r.move(unheardS, 10, 0)
+					r.land()
+					r.stay(10)
+					r.booted, r.sequence = time.Now(), 0
+					r.mend()
+					r.stay(6)
+					switch takeOff {
+					case "unheard":
+						r.alter = losing[message.Message]
+					case "undetected":
+						r.alter = changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_ON_GROUND })
+					}
+					r.takeOff()
+					if takeOff == "unheard" {
+						r.mend()
+						r.stay(2)
+					}
+					require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+					require.Equal(r, client.StatusAirborne, r.last().Status)
+					r.move(60, 10, 0)
+					r.land()
+					r.stay(5)
+					require.Equal(r, client.StatusGround, r.last().Status)
+				})
+			})
+		}
 	}
 }
