@@ -8,6 +8,8 @@
 
 **Fix.** No place or date shows twins unless two voices are heard. Either a frame has no place in one series of numbers (`internal/mavlink/series.go`), or heartbeats say armed and disarmed by turns. No fault of a sensor causes either. A repeat has its place in the series, and so has a frame that was overtaken by up to 1.5 s.
 
-**Cost.** A twin whose numbers are far ahead shows itself up to 1.5 s later. A reboot, a loss of 128 frames in a row, or a frame that is later still also breaks the series. A glitch within 5 s of one of those errs on the safe side: the flight is declared.
+**Cost.** A twin whose numbers are far ahead shows itself up to 1.5 s later. A reboot, a loss of 128 frames in a row, or a frame that is later still also breaks the series. A glitch within 5 s of one of those errs on the safe side: the flight is declared (`TestKnownIssueAGlitchJustAfterLostFramesDeclaresAParkedDrone`).
+
+**Tried.** Asking for two breaks within 5 s cured that, but twins then show themselves later. Over 96 cases with a parked spare, its place was reported 16 times, up from 4. A wrong place is worse than a needless hazard, so one break still counts.
 
 **Test.** `TestAFixThatGlitchesOnThePadIsNoSecondDrone`, on four kinds of link.
