@@ -16,7 +16,11 @@ import (
 func (r *rig) spare(booted time.Time) (switchOff func()) { return r.spareAt(350, booted) }
 
 func (r *rig) spareAt(northM float64, booted time.Time) (switchOff func()) {
-	other, off := &rig{truth: truth{northM: northM}, booted: booted}, make(chan struct{})
+	return r.alsoHear(&rig{truth: truth{northM: northM}, booted: booted})
+}
+
+func (r *rig) alsoHear(other *rig) (switchOff func()) {
+	off := make(chan struct{})
 	go func() {
 		for wait := step / 4; ; wait = step {
 			select {
