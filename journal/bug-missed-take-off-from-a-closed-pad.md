@@ -27,3 +27,7 @@ Keeping the pad adds a byte to each flight. It was first stored beside a flight'
 **A second test of the fix found three more ways off a closed pad.** A postponed flight's activation skipped the check once its plan had begun, so now only a report from the air spares it. A change that sent the stored volumes back forgot the pad that had been cut off, which now lasts while the plans begin alike. And a cut pad lacked the heights of the climb that ran out later. See `index.TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` and `index.TestACutPadOutlastsAChangeAndHasTheRestOfItsClimb`.
 
 **The checker excused too much for this rule.** It now catches such a refusal of an activated flight's change unless the drone may stand on its pad, of a drone that has flown, for a pad that the flight has given up, and before version 5. It catches one by a restriction that ended 20 s ago, if the pool was sound meanwhile. In a fault, pool time may truly trail by more. `TestPlantedFaults` has a case for each.
+
+**A third test found that a cut pad kept its old times.** It passed them to each later plan from the same pad. So a flight that was postponed past a restriction was refused, and one that shortened its stay and missed it was cleared from a closed pad. A plan that begins on its own pad now needs no cut one, and a pad that is kept takes its time from the new plan. See `index.TestAPlanWithItsOwnPadTakesOffAtItsOwnTime`.
+
+**It also found that a hop spared a drone for good.** One that lifted off, landed on its pad and was postponed was activated there under a restriction. A drone that has flown is now checked too if its last `ground` was from the pad, and the checker allows that refusal only after a `ground`. See `index.TestAClosedPadRefusesADroneThatHasLandedOnIt`. `TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` demanded just such an activation, so its drone now lands at a stop.

@@ -305,6 +305,15 @@ var skyFaults = []fault{
 		}
 		s.refuseChangeAtPad()
 	}},
+	{"a closed pad refuses the activation of a drone that has not landed again", TrueRefusal, func(s *script) {
+		s.launch(onward)
+		s.report(0, inside, nil)
+		s.put(onward.activated().moved("later", cell{0, 0}, cell{2, 1}), "hovering-active", ok)
+		if time.Sleep(time.Minute); !s.planted {
+			s.report(0, inside, parked)
+		}
+		s.refuseActivationAtPad(1)
+	}},
 	{"a pad refuses a flight after its restriction has ended", TrueRefusal, func(s *script) {
 		s.now()
 		s.options.Certifying = outage("")

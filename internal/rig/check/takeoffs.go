@@ -52,10 +52,13 @@ func (f *flight) firstTry(c *call) int64 {
 	return sent
 }
 
+func (f *flight) saidGround(by int64) bool {
+	return slices.ContainsFunc(f.reports, func(r *report) bool { return r.Grounded && r.Sent <= by })
+}
+
 // isSurelyAloft reports whether a drone has lately reported from the air before a span, and has never said that it landed.
 func (f *flight) isSurelyAloft(during span) bool {
-	landed := slices.ContainsFunc(f.reports, func(r *report) bool { return r.Grounded && r.Sent <= during.to })
-	return !landed && slices.ContainsFunc(f.reports, func(r *report) bool {
+	return !f.saidGround(during.to) && slices.ContainsFunc(f.reports, func(r *report) bool {
 		return r.Answered && r.Done < during.from && during.to < r.Sent+keptFor
 	})
 }
@@ -82,8 +85,7 @@ func (f *flight) hasSurelyLeft(c *call, reached int64) bool {
 		return false
 	}
 	hasBegun := f.throughout(c.span(), func(s *state) bool { return s.phase == stateActivated && s.plan.start()+s.delay <= reached })
-	saidGround := slices.ContainsFunc(f.reports, func(r *report) bool { return r.Grounded && r.Sent <= c.Done })
-	mayStand := saidGround && !f.hasSurelyFlown(c.Sent)
+	mayStand := f.saidGround(c.Done) && !f.hasSurelyFlown(c.Sent)
 	return hasBegun && !mayStand || f.isSurelyAloft(c.span())
 }
 
@@ -94,7 +96,7 @@ func (w *worker) closesMissedPad(n uint32, f *flight, p *solids, c *call) bool {
 
 // closesAskedPad is closesMissedPad for an activation. The plan in force may have lost its pad with its past.
 func (w *worker) closesAskedPad(n uint32, f *flight, c *call) bool {
-	if f.hasSurelyFlown(c.Sent) && !f.mayBeUndone(c.Done) {
+	if f.hasSurelyFlown(c.Sent) && !f.saidGround(c.Done) && !f.mayBeUndone(c.Done) {
 		return false
 	}
 	return slices.ContainsFunc(f.puts(), func(put *call) bool {

@@ -80,7 +80,7 @@ func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
 	if e.cutPad != nil {
 		withPad = plan(append(e.cutPad.Volumes(), e.Plan.Volumes()...)...)
 	}
-	if !e.hasFlown() {
+	if !e.hasLeftItsPad() {
 		flags = append(flags, m.overMissedPad(p, e.ID, withPad)...)
 	}
 	drones := slices.ContainsFunc(m.drones(p, e.ID), func(o *Entry) bool { return bruteOverlap(rest, o.Plan) })

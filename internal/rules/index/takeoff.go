@@ -80,26 +80,66 @@ func firstPad(p *geo.Plan, cut *sketch, now int64) (pad geo.Volume, found bool) 
 }
 
 // cutPad returns the pad of a waiting flight whose plan has lost its past, or nil. Its activation must still be checked there.
-// That holds for as long as its plans begin as the cut one did. old may be nil.
+// old may be nil.
 func (f *filing) cutPad(s *state, old *Entry) *sketch {
-	asked := f.survey.shape.Plan
 	switch {
 	case s.version() < 5, f.Source != FromFlight:
 		return nil
 	case old != nil && old.inTheAir():
 		return nil
 	}
-	var cut *sketch
-	if old != nil && old.cutPad != nil && geo.SameOutline(old.Plan, firstVolume(old.Plan), asked, firstVolume(asked)) {
-		cut = old.cutPad
-	}
+	asked, now := f.survey.shape.Plan, s.shownNow.Load()
+	cut := old.cutPadUnder(asked, now)
 	if f.granted == f.survey.shape {
 		return cut
 	}
-	if pad, found := firstPad(asked, cut, s.shownNow.Load()); found {
-		return sketchOf([]geo.Volume{pad})
+	pad, found := firstPad(asked, cut, now)
+	if !found {
+		return nil
 	}
-	return nil
+	cut = sketchOf([]geo.Volume{pad})
+	first := firstVolume(f.granted.Plan)
+	left := f.granted.Plan.Extent(first)
+	if hasHeights := left.FloorM <= pad.FloorM && left.CeilingM >= pad.CeilingM; hasHeights && geo.SameOutline(f.granted.Plan, first, cut.Plan, 0) {
+		return nil
+	}
+	return cut
+}
+
+// cutPadUnder returns what becomes of the cutPad of e, which may be nil, under its next plan. The pad lasts while the plans
+// begin alike, but its time is always the next plan's: that of the volume which begins there, and otherwise over.
+func (e *Entry) cutPadUnder(next *geo.Plan, now int64) *sketch {
+	if e == nil || e.cutPad == nil {
+		return nil
+	}
+	was, first := firstVolume(e.Plan), firstVolume(next)
+	if !geo.SameOutline(e.Plan, was, next, first) {
+		return nil
+	}
+	pad, start := e.cutPad.Volume(0), next.Extent(first).Start
+	for i := range next.Len() {
+		own := next.Extent(i)
+		isRestOfClimb := own.FloorM > pad.FloorM && (i != first || own.FloorM >= e.Plan.Extent(was).FloorM)
+		switch {
+		case own.Start != start, isRestOfClimb, !geo.SameOutline(next, i, e.cutPad.Plan, 0):
+		case i == first:
+			return nil
+		default:
+			return sketchOf([]geo.Volume{next.Volume(i)})
+		}
+	}
+	pad.Start, pad.End = min(pad.Start, now-1), min(pad.End, now)
+	return sketchOf([]geo.Volume{pad})
+}
+
+// hasLeftItsPad reports whether a drone that is not known to be in the air has flown, and did not last say `ground` from its pad.
+func (e *Entry) hasLeftItsPad() bool {
+	pad := e.Plan.Box(firstVolume(e.Plan))
+	if e.cutPad != nil {
+		pad = e.cutPad.Box(0)
+	}
+	isBack := e.landing.dated != 0 && pad.Meets(e.landing.box().Grown(heldAcrossM))
+	return e.hasFlown() && !isBack
 }
 
 // hasFlown reports whether a flight's drone has ever reported from the air.

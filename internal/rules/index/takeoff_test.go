@@ -185,13 +185,13 @@ func TestAPadIsClosedAtAnyHeightOfItsClimbEvenOnceThatIsCutOff(t *testing.T) {
 func TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown(t *testing.T) {
 	for hasFlown, want := range map[bool]Outcome{false: Refused, true: Repeated} {
 		p := newPool(t)
-		f := p.fly("a", flight("order", pad(0, hour)))
+		f := p.fly("a", flight("order", pad(0, hour), disc(3000, 1000, 30, 0, hour)))
 		if hasFlown {
-			p.hover(f, 1000)
+			p.hover(f, 3000)
 		}
 		p.tick(20 * second)
 		if hasFlown {
-			p.report(f, 1000, 0, 20*second, true)
+			p.report(f, 3000, 0, 20*second, true)
 		}
 		p.must(Done, "a", delivery().over(f))
 		p.tick(minute)
@@ -215,5 +215,64 @@ func TestACutPadOutlastsAChangeAndHasTheRestOfItsClimb(t *testing.T) {
 		p.tick(2 * minute)
 		p.file("a", restriction("fire", overhead))
 		p.must(Refused, "a", &Activate{ID: f.ID})
+	}
+}
+
+// afterAnotherTakeOff returns a pool, a minute on, in which a plan that had the pad at the start loses its past.
+func afterAnotherTakeOff(t *testing.T) pool {
+	p := newPool(t)
+	p.file("b", flight("earlier", pad(0, 10*second), disc(9000, 1000, 30, 0, hour)))
+	p.tick(minute)
+	return p
+}
+
+func TestAPlanWithItsOwnPadTakesOffAtItsOwnTime(t *testing.T) {
+	onward := func(start int64) geo.Volume { return disc(3000, 1000, 30, start, hour) }
+	above := func(floorM float64, v geo.Volume) geo.Volume {
+		v.FloorM, v.CeilingM = floorM, 200
+		return v
+	}
+	type volumes = []geo.Volume
+	long, listedLast := volumes{pad(0, 5*minute), onward(80 * second)}, volumes{onward(second), pad(0, 5*minute)}
+	climb := volumes{pad(0, 20*second), above(100, pad(5*second, 90*second)), onward(80 * second)}
+	later := pad(20*minute, 21*minute)
+	for name, c := range map[string]struct {
+		first, next volumes
+		want        Outcome
+	}{
+		"postponed":                  {volumes{pad(0, 90*second), onward(80 * second)}, volumes{later, onward(21 * minute)}, Done},
+		"postponed in its climb":     {climb, volumes{later, onward(21 * minute)}, Done},
+		"postponed with a new floor": {climb, volumes{above(10, later), onward(21 * minute)}, Done},
+		"postponed and listed last":  {volumes{onward(second), pad(0, 90*second)}, volumes{onward(20 * minute), later}, Done},
+		"shortened":                  {long, volumes{pad(0, 90*second), onward(80 * second)}, Refused},
+		"shortened as it was stored": {long, volumes{pad(minute, 90*second), onward(80 * second)}, Refused},
+		"shortened and listed last":  {listedLast, volumes{onward(minute), pad(minute, 90*second)}, Refused},
+		"left out":                   {listedLast, volumes{onward(minute)}, Refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := afterAnotherTakeOff(t)
+			f := p.file("a", flight("order", c.first...))
+			p.must(Done, "a", flight("order", c.next...).over(f))
+			p.tick(2 * minute)
+			p.file("a", restriction("fire", pad(2*minute, 10*minute)))
+			p.reload()
+			p.must(c.want, "a", &Activate{ID: f.ID})
+		})
+	}
+}
+
+func TestAClosedPadRefusesADroneThatHasLandedOnIt(t *testing.T) {
+	for xM, want := range map[float64]Outcome{1000: Refused, 3000: Repeated} {
+		p := newPool(t)
+		f := p.fly("a", flight("order", pad(0, hour), disc(3000, 1000, 30, 0, hour)))
+		p.tick(second)
+		p.hover(f, xM)
+		p.tick(19 * second)
+		p.report(f, xM, 0, 19*second, true)
+		f = p.must(Done, "a", delivery().over(f)).Entry
+		require.True(t, f.hasFlown() && !f.inTheAir())
+		p.tick(minute)
+		p.file("a", restriction("fire", pad(minute, hour)))
+		p.must(want, "a", &Activate{ID: f.ID})
 	}
 }
