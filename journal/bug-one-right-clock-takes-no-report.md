@@ -13,3 +13,7 @@
 **Still open.** The report is taken, but judged by where the drone should be at the pool's present. Its log is that of a drone and a provider whose clocks are both fast, and there the date would hide a drone that is far ahead of its plan. That is part of `index.TestKnownIssueThreeClocksThatStoodStillHideAnOutage`.
 
 **Test.** `provider.TestOneRightClockHasTrueReportsTakenAtEveryNode`.
+
+**What a test of the fix found, which is still open.** While a rival's clock is ten minutes fast, a report that is misdated by five is taken at every provider. A landing with true dates does not free its place, so the pad stays blocked.
+
+No rule mends that and keeps the promise. Let every clock stand still through an outage, and one be corrected later. A drone reports from the air, and its backlog from before take-off follows. The log again shows one clock that leaps ahead of four, a report that only it vouches for, and `ground` at the time of the four. Refusing that report, or letting the `ground` free it, leaves a flying drone with no place. That is worse than a blocked pad, so the fix stays. See `provider.TestKnownIssueARivalsFastClockAdmitsAMisdatedReport` and its twin, `TestOneCorrectedClockKeepsATrueReportsPlaceFromItsBacklog`.

@@ -3,6 +3,7 @@ package provider_test
 // These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -54,4 +55,28 @@ func TestKnownIssueAWrongClockDatesAChangeALittleEarly(t *testing.T) {
 		conforms = w.overtakes(a, time.Millisecond)
 	})
 	known.Issue(t, conforms, "a report from inside the plan of its time raises an alarm")
+}
+
+func TestKnownIssueARivalsFastClockAdmitsAMisdatedReport(t *testing.T) {
+	var freed bool
+	inPool(t, options{Providers: 5}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Minute, 0.01))
+		w.Node("echo-1").SetClock(10 * time.Minute)
+		w.wait(5 * time.Second)
+		w.report(a, at(0.01))
+		ahead := at(0.01)
+		ahead.Time += (5 * time.Minute).Microseconds()
+		if _, err := a.Report(w.ctx(), operator, "f", ahead); err != nil {
+			w.fails(http.StatusBadRequest, err)
+		}
+		for range 20 {
+			w.wait(time.Second)
+			ground := at(0.01)
+			ground.OnGround = true
+			w.report(a, ground)
+		}
+		freed = len(a.Index.Get(f.Entry.ID).Places) == 0
+	})
+	known.Issue(t, freed, "a report that is dated five minutes ahead is taken, and its place outlasts the landing")
 }

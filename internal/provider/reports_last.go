@@ -65,7 +65,10 @@ func (l *lastWords) log(p *Provider) {
 			continue
 		}
 		if shared, _ := p.positions.get(id); r.OnGround && shared.Time > r.Time {
-			continue
+			if shared.OnGround {
+				continue
+			}
+			r.Position = shared // The drone flew on, and the node that heard so may have stopped.
 		}
 		started := p.index.LatestPossible() - time.Since(l.since).Microseconds()
 		heardAll := answersFor(p.id, e) && started+index.ReportLead < r.Time

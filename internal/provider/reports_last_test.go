@@ -84,3 +84,32 @@ func TestAHeldUpLandingIsTheLastWordOnlyAtANodeThatHasHeardAll(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeldUpLandingDoesNotHideAnOverdueDrone(t *testing.T) {
+	// If no node is left that heard the drone fly on, the index waits for one only as long as it takes to speak.
+	for remembered, alarmBy := range map[bool]time.Duration{true: 32 * time.Second, false: 39 * time.Second} {
+		inPool(t, options{Nodes: 3}, func(w world) {
+			a, sibling := w.Node("alpha-1"), w.Node("alpha-2")
+			f := w.launch(a, w.plan(0, 30*time.Second, 0.01))
+			w.until(8 * time.Second)
+			w.report(sibling, at(0.01))
+			w.wait(time.Second)
+			ground := at(0.01)
+			ground.OnGround = true
+			w.wait(5 * time.Second)
+			w.report(sibling, at(0.01))
+			w.wait(time.Second)
+			sibling.Kill()
+			if !remembered {
+				for _, n := range []*node{w.Node("alpha-3"), a} {
+					n.Kill()
+					n.Restart(w)
+				}
+			}
+			w.until(22 * time.Second)
+			w.report(a, ground)
+			w.until(alarmBy)
+			require.NotEmpty(w, a.Index.Hazards(f.Entry.ID), "remembered: %t", remembered)
+		})
+	}
+}

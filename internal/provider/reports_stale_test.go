@@ -59,3 +59,33 @@ func TestOneRightClockHasTrueReportsTakenAtEveryNode(t *testing.T) {
 		w.fails(http.StatusBadRequest, errorOf(a.Report(w.ctx(), operator, "f", ahead)))
 	})
 }
+
+// From the correction on, the log is that of TestKnownIssueARivalsFastClockAdmitsAMisdatedReport.
+func TestOneCorrectedClockKeepsATrueReportsPlaceFromItsBacklog(t *testing.T) {
+	inPool(t, options{Providers: 5}, func(w world) {
+		const outage = 40 * time.Second
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Hour, 0.01))
+		names := []string{"alpha-1", "bravo-1", "charlie-1", "delta-1", "echo-1"}
+		for _, name := range names {
+			w.Node(name).Kill()
+		}
+		w.wait(outage)
+		for _, name := range names {
+			w.Node(name).SetClock(-outage)
+			w.Node(name).Restart(w)
+		}
+		w.wait(10 * time.Second)
+		w.Node("echo-1").SetClock(0)
+		w.wait(5 * time.Second)
+		w.report(a, at(0.01))
+		for range 20 {
+			w.wait(time.Second)
+			beforeTakeOff := at(0.01)
+			beforeTakeOff.Time -= outage.Microseconds()
+			beforeTakeOff.OnGround = true
+			w.report(a, beforeTakeOff)
+		}
+		require.NotEmpty(w, a.Index.Get(f.Entry.ID).Places)
+	})
+}

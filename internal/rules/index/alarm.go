@@ -83,7 +83,7 @@ func (e *Entry) due() (at int64, ok bool) {
 	if e == nil || e.before4 || !e.isFlight() {
 		return 0, false
 	}
-	return e.until, e.isAwaited() && !e.mayBeSwitchedOff() // A node has yet to say whether it landed in time.
+	return e.overdueAt(), e.isAwaited()
 }
 
 // timer is alarm for what is counted in run time: the lapse of a place, silence, and the time off nominal.

@@ -271,8 +271,7 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 // escalated returns e in the state that time has brought it to.
 func (s *state) escalated(old, e *Entry) *Entry {
 	run, newest := s.runTime(), e.Places.Newest()
-	isOverdue := s.soonestPossible() >= e.until && !e.mayBeSwitchedOff()
-	if e.isAwaited() && (isOverdue || run >= e.heard+LinkLife) {
+	if e.isAwaited() && (s.soonestPossible() >= e.overdueAt() || run >= e.heard+LinkLife) {
 		e = s.restated(e, Nonconforming)
 	}
 	if old.State == Activated && e.State != Activated {

@@ -7,6 +7,9 @@ package index
 // promptLanding is the longest that a place stands for reports after a `ground` which was not held up on its way.
 const promptLanding = paceSlack + second/2
 
+// lastWordWait is how long a node takes to say whether a `ground` was the last word: two turns of 3 s, and a write.
+const lastWordWait = 7 * second
+
 // mayBeSwitchedOff reports whether an activated flight has a place, and a `ground` since.
 func (e *Entry) mayBeSwitchedOff() bool {
 	newest := e.Places.Newest()
@@ -14,6 +17,14 @@ func (e *Entry) mayBeSwitchedOff() bool {
 }
 
 func (e *Entry) isSwitchedOff() bool { return e.landing.isLast && e.mayBeSwitchedOff() }
+
+// overdueAt is when the plan of an awaited drone pauses or ends. If it may have landed by then, a node has time to say so.
+func (e *Entry) overdueAt() int64 {
+	if e.mayBeSwitchedOff() {
+		return e.until + lastWordWait
+	}
+	return e.until
+}
 
 // JudgeLastWord is for a report that was answered a while ago, and is the latest that its node knows of. It returns
 // the command that says whether the drone fell silent on the ground or in the air, or nil if the index needs none.
