@@ -94,6 +94,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err == nil {
 		err = r.check(c)
 	}
+	if err == nil {
+		err = p.checkMayOutrank(ctx, r)
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -42,6 +43,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 
 // declare acts on the word of a flight's operator or custodian. e is fresh.
 // With adds, the volumes join those that this provider has published, instead of replacing them.
+// So do those of a repeat whose first try this node may have forgotten, since a colleague may have declared others since.
 func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.State, volumes *geo.Plan, adds bool) (*index.Entry, error) {
 	switch err := checkFlying(e); {
 	case !state.Flying():
@@ -53,20 +55,30 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 	case err != nil:
 		return nil, err
 	}
+	first := firstTry{p: p}
 	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		if state == index.Activated {
 			return &index.Recover{ID: e.ID, Basis: basis}, nil
 		}
 		c := &index.Stray{ID: e.ID, Basis: basis, State: state, Plan: volumes}
-		if adds && volumes != nil { // Each try looks afresh, so that it withdraws no declaration that has overtaken it.
-			var err error
-			if c.Plan, err = p.withDeclared(e, volumes); err != nil || !mayDeclare(c.Plan) {
-				return nil, hazardTooLarge()
+		if volumes == nil {
+			return c, nil
+		}
+		if !adds {
+			if first.stamp(ctx); !p.mayHaveApplied(ctx) {
+				return c, nil
 			}
 		}
-		return c, nil
+		var err error // Each try looks afresh, so that it withdraws no declaration that has overtaken it.
+		if c.Plan, err = p.withDeclared(e, volumes); err == nil && mayDeclare(c.Plan) {
+			return c, nil
+		} else if adds {
+			return nil, hazardTooLarge()
+		}
+		return nil, fail.ErrCallForgotten
 	}, isTemporary)
 	if err == nil {
+		first.settle(ctx, v)
 		err = errorOnLiveFlight(v)
 	}
 	if err != nil {

@@ -106,6 +106,7 @@ func (a *filing) takeKey(ctx context.Context, last *index.Verdict) {
 			return
 		}
 	}
+	a.waiveClaim(last)
 	if last != nil {
 		for _, e := range last.Missed {
 			a.commit.Key = append(a.commit.Key, e.Token)

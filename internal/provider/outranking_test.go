@@ -31,3 +31,21 @@ func TestAFilingOutranksOnlyWhomItNames(t *testing.T) {
 		require.Len(t, w.read(rival, "other").Flags, 1)
 	})
 }
+
+func TestAFilingThatMayNotOutrankHoldsNobodyOff(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		w.file(rival, operator, "there", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha)})
+		w.wait(time.Second)
+		polite := &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha, inBravo), Priority: 1, MayOutrank: map[index.ID]bool{}}
+		require.Len(t, w.refused(http.StatusConflict, a, emergency, "polite", polite).Obstacles.Conflicts, 1)
+
+		refused := time.Now()
+		w.file(rival, operator, "beside", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inBravo)})
+		require.Less(t, time.Since(refused), time.Second/2, "a claim lasts a second of simulated time")
+		require.Empty(t, w.read(rival, "there").Flags)
+
+		w.file(a, emergency, "polite", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inBravo)})
+		w.refused(http.StatusPreconditionRequired, a, emergency, "polite", polite)
+	})
+}

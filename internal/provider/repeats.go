@@ -42,7 +42,7 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 		return nil // Every try has meant this flight, so even a node that has forgotten them may close it.
 	}
 	switch command.(type) {
-	case *index.Stray: // An alarm frees no sky.
+	case *index.Stray: // An alarm frees no sky: see declare.
 	case *index.Switch: // The index refuses an edition that has been in force.
 	default:
 		_, err := p.Earlier(ctx)
@@ -57,6 +57,16 @@ func (p *Provider) recall(ctx context.Context) (earlier *index.Verdict) {
 		earlier, _ = p.index.Recall(p.id, p.secret.CallName(call), repeats)
 	}
 	return earlier
+}
+
+// mayHaveApplied reports whether this node cannot rule out that an earlier try of a request's call was carried out.
+func (p *Provider) mayHaveApplied(ctx context.Context) bool {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return false
+	}
+	earlier, sure := p.index.Recall(p.id, p.secret.CallName(call), repeats)
+	return earlier != nil || !sure
 }
 
 // orEarlierAnswer passes on a refusal that comes before the log is asked, unless an earlier try of the request's call was granted.

@@ -27,9 +27,21 @@ type firstTry struct {
 
 // date comes before a command is named. It gives an undated request the Repeats of its call's first try.
 func (f *firstTry) date(ctx context.Context, command index.Command) error {
-	call, repeats := attempts.CallOf(ctx)
-	if repeats != attempts.Undated || !needsStamp(command) {
+	if !needsStamp(command) || !f.stamp(ctx) {
 		return nil
+	}
+	if _, imports := command.(*index.Switch); imports { // The import asked this before it had a date.
+		_, err := f.p.Earlier(ctx)
+		return err
+	}
+	return nil
+}
+
+// stamp dates a request, and reports whether it was undated.
+func (f *firstTry) stamp(ctx context.Context) bool {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats != attempts.Undated {
+		return false
 	}
 	f.name = f.p.secret.CallName("first\x00" + call)
 	first := f.p.index.Seq()
@@ -40,16 +52,12 @@ func (f *firstTry) date(ctx context.Context, command index.Command) error {
 		return first
 	})
 	attempts.Date(ctx, first)
-	if _, imports := command.(*index.Switch); imports { // The import asked this before it had a date.
-		_, err := f.p.Earlier(ctx)
-		return err
-	}
-	return nil
+	return true
 }
 
 func needsStamp(command index.Command) bool {
 	switch c := command.(type) {
-	case *index.Stray: // An alarm frees no sky, and must not wait.
+	case *index.Stray: // An alarm frees no sky, and must not wait. declare stamps one that replaces volumes.
 		return false
 	case *index.Switch:
 		return !c.Abandons

@@ -15,7 +15,8 @@ import (
 
 func TestConsoleCallsNoLessThanAFlightClear(t *testing.T) {
 	atDesks(t, aMissionThatEndsAloft, aNewRouteAwayFromItsDrone, aDelayAddsNoClimb, aDelayAddsNoClimbToARaisedArea, aPressDisplacesOnlyWhomItNamed,
-		aRivalFilesAfterTheLastCheck, aSoundNewRouteIsClear, nothingIsGuessed, theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
+		aRivalFilesAfterTheLastCheck, anEmergencyBeforeTheGateSuitsAnOldNode,
+		aSoundNewRouteIsClear, nothingIsGuessed, theFormStaysStill, noInputIsDroppedUnseen, refusalsCanBeRead, aReloadShowsTheDraft)
 }
 
 func (d *desk) fill(values map[string]string) {
@@ -126,6 +127,27 @@ func aRivalFilesAfterTheLastCheck(d *desk) {
 	d.until(`!document.body.classList.contains("filing")`)
 	require.Empty(d.t, mustRead(d.t, d.rival, "latecomer").Flags)
 	require.Contains(d.t, d.sees("#verdict", "Displaces 1 flight"), "Not filed")
+}
+
+func anEmergencyBeforeTheGateSuitsAnOldNode(d *desk) {
+	d.run(`const real = fetch;
+		window.polls = 0;
+		window.fetch = async (path, options) => {
+			if (options?.method === "PUT") window.sent = options.body;
+			const answer = await real(path, options);
+			if (path !== "/console/health") return answer;
+			const health = await answer.json();
+			health.status.upgrade.pool_version = 4;
+			polls++;
+			return Response.json(health);
+		}`)
+	d.until("polls > 1")
+	d.plan("early", "38.62", 900)
+	d.set("priority", "1")
+	d.press("File this flight")
+	d.until(`window.sent && !document.body.classList.contains("filing")`)
+	require.Equal(d.t, 1, mustRead(d.t, d.own, "early").Priority)
+	require.NotContains(d.t, d.run("return sent"), "may_outrank")
 }
 
 func aPressDisplacesOnlyWhomItNamed(d *desk) {

@@ -127,12 +127,15 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	return st
 }
 
+// NoClaim, in a commit's key, waives its claim from pool version 5 on. It is for a sender that may not try again.
+var NoClaim = Token{'n', 'o', ' ', 'c', 'l', 'a', 'i', 'm'}
+
 // settleClaim ends the filing's claim, and makes a new one if v refuses a priority above 0
 // only for missed tokens. A claim defers lower priorities on the plan's volumes for a second.
 // They then cannot change their tokens, so the next try, with those that v lists, gets through.
 // A standard intent needs its neighbours' tokens too, so it claims all that its key covers.
 func (s *state) settleClaim(f *filing, v *Verdict) {
-	earned := v.Outcome == Refused && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
+	earned := v.Outcome == Refused && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0 && (s.version() < 5 || !f.key[NoClaim])
 	if !earned && s.claims.Len() == 0 {
 		return
 	}

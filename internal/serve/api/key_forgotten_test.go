@@ -88,3 +88,30 @@ func TestAForgottenImportWithAnOrdinaryKeyBringsBackNoLiftedZone(t *testing.T) {
 		require.Equal(t, 504, do("PUT", path, keyed, file).Code)
 	})
 }
+
+func TestAForgottenDeclarationWithdrawsNoLaterOnesVolumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		declare := func(key string, number int) {
+			volume := pad(number)
+			volume.Start = time.Now().Truncate(time.Hour)
+			volume.End = volume.Start.Add(9 * time.Minute)
+			answer := do("POST", "/v1/flights/f/declare", http.Header{client.KeyHeader: {key}},
+				client.Declaration{State: client.StateContingent, Volumes: []client.Volume{volume}})
+			require.Equal(t, 200, answer.Code, answer.Body)
+		}
+		fileAt := func(number int) int {
+			return do("PUT", "/v1/flights/"+uuid.NewString(), http.Header{}, fromNow(number)).Code
+		}
+		require.Equal(t, 201, do("PUT", "/v1/flights/f", http.Header{}, fromNow(0)).Code)
+		require.Equal(t, 200, do("POST", "/v1/flights/f/activate", http.Header{}, nil).Code)
+		declare("mine", 1)
+		declare("colleague's", 2)
+		forgetCalls(t, func(path string, header http.Header) int { return do("DELETE", path, header, nil).Code })
+		declare("mine", 1)
+		require.Equal(t, 409, fileAt(1))
+		require.Equal(t, 409, fileAt(2))
+		declare("new", 1)
+		require.Equal(t, 201, fileAt(2))
+	})
+}

@@ -3,6 +3,7 @@
 import { call, callForText, flightPath, isRefused, messageOf, readFlight, type Refusal } from "./api";
 import { withMember } from "./details";
 import { leavesDrone, type Original, type Plan } from "./draft";
+import { pool } from "./pool";
 import { type Flight, sameVolume, type Volume } from "./types";
 import { judge, warningsOf } from "./verdict";
 import { inPageWords } from "./wording";
@@ -32,6 +33,8 @@ function refusalIn(error: unknown): Refusal {
 }
 
 async function put({ id, request, detailsText, token, mayOutrank }: Filing): Promise<Flight> {
+  // Until version 5 the request may reach a node of an earlier release, which refuses a field that it does not know.
+  if ((pool.health?.status.upgrade?.pool_version ?? 0) < 5) mayOutrank = undefined;
   return JSON.parse(await callForText("PUT", flightPath(id), withMember(JSON.stringify({ ...request, may_outrank: mayOutrank }), "details", detailsText), token));
 }
 
