@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -41,11 +42,18 @@ func TestAFilingThatMayNotOutrankHoldsNobodyOff(t *testing.T) {
 		require.Len(t, w.refused(http.StatusConflict, a, emergency, "polite", polite).Obstacles.Conflicts, 1)
 
 		refused := time.Now()
-		w.file(rival, operator, "beside", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inBravo)})
+		w.file(rival, operator, "beside", &provider.Request{Plan: w.plan(2*time.Hour, time.Hour, inBravo)})
 		require.Less(t, time.Since(refused), time.Second/2, "a claim lasts a second of simulated time")
 		require.Empty(t, w.read(rival, "there").Flags)
 
-		w.file(a, emergency, "polite", &provider.Request{Plan: w.plan(time.Hour, time.Hour, inBravo)})
+		w.file(a, emergency, "polite", &provider.Request{Plan: w.plan(3*time.Hour, time.Hour, inBravo)})
 		w.refused(http.StatusPreconditionRequired, a, emergency, "polite", polite)
+	})
+}
+
+func TestMayOutrankWaitsForTheGate(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
+		polite := &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha), Priority: 1, MayOutrank: map[index.ID]bool{}}
+		w.refused(http.StatusBadRequest, w.Node("alpha-1"), emergency, "polite", polite)
 	})
 }

@@ -127,7 +127,7 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	return st
 }
 
-// NoClaim, in a commit's key, waives its claim from pool version 5 on. It is for a sender that may not try again.
+// NoClaim in a commit's key waives its claim, from pool version 5 on. It is for a sender that may not try again.
 var NoClaim = Token{'n', 'o', ' ', 'c', 'l', 'a', 'i', 'm'}
 
 // settleClaim ends the filing's claim, and makes a new one if v refuses a priority above 0
