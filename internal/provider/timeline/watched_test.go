@@ -1,11 +1,13 @@
 package timeline_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/timeline"
 )
@@ -60,4 +62,26 @@ func TestARestartThatSkipsNothingLeavesNothingUnrecorded(t *testing.T) {
 		_, events := w.timeline(a)
 		require.Equal(w, []string{"filed", "activated"}, events)
 	})
+}
+
+func TestKnownIssueOneNodesSnapshotSaysUnrecordedForAWhile(t *testing.T) {
+	var events []string
+	inPool(t, twoNodes, func(w world) {
+		a := w.Node("alpha-1")
+		require.NoError(w, a.Book.PassGate(w.ctx(), 5))
+		w.launch(a, w.plan(0, time.Hour, inAlpha))
+		w.wait(10 * time.Second)
+		w.Weaken()
+		w.file(w.Node("bravo-1"), operator, "elsewhere", w.request(inBravo))
+		a.Kill()
+		a.Reconfigure(t, func(c *provider.Config) { c.Steps = timeline.NoteSteps(a.Index, "alpha") })
+		w.wait(15 * time.Second)
+		_, events = w.timeline(a)
+
+		w.Certify()
+		w.wait(15 * time.Second)
+		_, later := w.timeline(a)
+		require.Equal(w, []string{"filed", "activated"}, later)
+	})
+	known.Issue(t, !slices.Contains(events, "unrecorded"), "the timeline has %v, although a sibling saw every change", events)
 }

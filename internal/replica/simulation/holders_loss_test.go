@@ -77,3 +77,35 @@ func TestKnownIssueABookWithNoHoldersThatLosesTwoDisksResumesUnasked(t *testing.
 	w.startAll()
 	known.Issue(t, !w.serves(c), "the book went on from a node that it had dropped, with no administrator's word")
 }
+
+// servesOncePutBack starts both holders on empty disks, and then gives one its latest disk again.
+func servesOncePutBack(t *testing.T, reboots bool) bool {
+	w, a, b, c := newBook(t)
+	c.crash(false)
+	w.requireHolders(a, b)
+	w.requireAnswer(a)
+	w.cutPower()
+	w.run(time.Second)
+	latest := a.copyDisk(true)
+	w.judge.beyondBudget = true
+	a.wipe()
+	b.wipe()
+	w.startAll()
+	require.False(t, w.serves(c))
+	require.Contains(t, a.status().Waiting, "--accept-loss")
+
+	a.crash(reboots)
+	a.fs = latest
+	a.start()
+	serves := w.serves(c)
+	require.Zero(t, w.witness.losses)
+	return serves
+}
+
+func TestAHoldersLatestDiskEndsTheWaitAfterAReboot(t *testing.T) {
+	require.True(t, servesOncePutBack(t, true))
+}
+
+func TestKnownIssueAHoldersLatestDiskIsPutBackInVain(t *testing.T) {
+	known.Issue(t, servesOncePutBack(t, false), "the book still waits, although a holder has every write")
+}
