@@ -8,6 +8,8 @@
 
 A `charter` alarm needs two changes that cannot both stand. The run forgets its changes once every node has seen them certified, and ends their alarms as the manual says to.
 
+The alarm that later changes hide an earlier one's fate needs a liar in the run, two open changes by one author, and a snapshot that the same node has loaded since the first. The changes need not fall in a lie: a node remembers an undoing until it restarts, and counts a snapshot over uncertified entries as one.
+
 **What that found.** A flight of any age that went just as a page began was in doubt for half a second. It had no time in that page, and was taken for one that had had none at all. Its own start now decides that.
 
-**Test.** `TestOnlyAStallOrAFleetingPlanExcusesADoubt`, `TestOnlyRivalChangesDuringALieExcuseACharterAlarm`, `TestChangesThatEveryNodeHasSeenCertifiedExcuseNothing` and `TestALastingFlightThatGoesAsAPageBeginsIsInNoDoubt`.
+**Test.** `TestOnlyAStallOrAFleetingPlanExcusesADoubt`, `TestOnlyRivalChangesDuringALieExcuseACharterAlarm`, `TestOnlyASnapshotAtThatNodeExcusesAHiddenChange`, `TestChangesThatEveryNodeHasSeenCertifiedExcuseNothing` and `TestALastingFlightThatGoesAsAPageBeginsIsInNoDoubt`.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
@@ -24,10 +25,11 @@ type charterChange struct {
 	provider  string
 	signers   []string
 	duringLie bool
+	at        time.Time
 }
 
 func (c *cluster) noteChange(change charterChange) {
-	change.duringLie = c.endLie != nil
+	change.duringLie, change.at = c.endLie != nil, time.Now()
 	c.openChanges = append(c.openChanges, change)
 }
 
@@ -38,8 +40,9 @@ func (change charterChange) isNamedIn(message string) bool {
 	return strings.Contains(message, "made again: an update of the key or nodes of "+change.provider+":")
 }
 
-// mayHaveDropped reports whether two of the open changes explain a charter alarm.
-func (c *cluster) mayHaveDropped(message string) bool {
+// mayHaveDropped reports whether two of the open changes explain a node's charter alarm.
+// Only a charter from a snapshot can hide a change's fate.
+func (c *cluster) mayHaveDropped(n *pool.Node, message string) bool {
 	hidden := c.liar != "" && strings.Contains(message, "later ones hide whether it was")
 	for i, lost := range c.openChanges {
 		for k, other := range c.openChanges {
@@ -48,7 +51,7 @@ func (c *cluster) mayHaveDropped(message string) bool {
 			forked := lost.duringLie || other.duringLie
 			switch {
 			case i == k:
-			case hidden && sameAuthor, rivals && forked && lost.isNamedIn(message):
+			case hidden && sameAuthor && c.reloadedSince(n, lost.at), rivals && forked && lost.isNamedIn(message):
 				return true
 			}
 		}
@@ -69,7 +72,7 @@ func (c *cluster) closeChanges(ctx context.Context) {
 		if errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		if !c.mayHaveDropped(string(what)) { // Its status may not show it yet.
+		if !c.mayHaveDropped(n, string(what)) { // Its status may not show it yet.
 			c.journal.fail("alarm", "%s: charter: %s", n.Name, what)
 		}
 		c.must(errors.Join(err, os.Remove(file)))

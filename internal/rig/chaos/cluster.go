@@ -366,7 +366,7 @@ func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter" && c.mayHaveDropped(alarm.Message)
+			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter" && c.mayHaveDropped(n, alarm.Message)
 			liars := c.liar != "" && (alarm.Party == c.liar || followsFork)
 			if alarm.Kind != "disk" && alarm.Kind != "clock" && !liars {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)

@@ -54,8 +54,9 @@ type past struct {
 // unwatched is a timeline that has all its flight's changes, and yet says that some steps may be missing.
 type unwatched struct {
 	*provider
-	reservation string
-	filed       time.Time
+	id, reservation string
+	steps           int // that the flight took
+	filed           time.Time
 }
 
 // record flies flights until stop is closed.
@@ -109,7 +110,7 @@ func (p *past) fly(ctx context.Context) error {
 		}
 		pause(ctx, rand.N(longestVersion))
 	}
-	flown.reservation = f.Reservation
+	flown.id, flown.reservation, flown.steps = f.ID, f.Reservation, len(shown)
 	return p.checkTimeline(ctx, flown, f, shown, moment{at: volume.Start, area: area, reservation: f.Reservation})
 }
 
@@ -207,7 +208,6 @@ func (p *past) anywhere(m moment) question {
 
 // recallOnceHealed asks some node about each moment, and demands a record of those at which the clocks were right.
 func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
-	p.checkUnwatched(fetched)
 	var open []question
 	for _, m := range p.noted() {
 		if q := p.anywhere(m); p.ask(ctx, q) != nil && p.journal.wellDated(m.at) {
@@ -227,20 +227,6 @@ func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
 		})
 	}
 	p.demandSomeRecord(ctx, fetched, deadline)
-}
-
-// checkUnwatched demands that a node of each such flight's provider has started from a snapshot since the filing.
-func (p *past) checkUnwatched(fetched snapshots) {
-	var kills []check.Outage
-	p.journal.locked(func() { kills = p.journal.kills })
-	for _, u := range p.unwatched {
-		killed := slices.ContainsFunc(kills, func(kill check.Outage) bool {
-			return kill.To.After(u.filed) && slices.ContainsFunc(u.Nodes, func(n client.PoolNode) bool { return n.Name == kill.Name })
-		})
-		if !killed && !slices.ContainsFunc(slices.Concat(fetched[u.ID]...), u.filed.Before) {
-			p.journal.fail("timeline", "%s has an unrecorded step, although no node of %s skipped a change", u.reservation, u.ID)
-		}
-	}
 }
 
 // canFetch reports whether a sibling of the node, or two rivals, have a record of the moment.

@@ -28,7 +28,16 @@ func (c *cluster) snapshots() snapshots {
 	return all
 }
 
-func snapshotsIn(log []byte) (times []time.Time) {
+// reloadedSince reports whether a node has fetched a snapshot of the index, or has gone back to its own without a restart.
+func (c *cluster) reloadedSince(n *pool.Node, at time.Time) bool {
+	log, err := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
+	c.must(err)
+	return slices.ContainsFunc(slices.Concat(snapshotsIn(log), saidOfIndex(log, "stopped taking part")), at.Before)
+}
+
+func snapshotsIn(log []byte) []time.Time { return saidOfIndex(log, "fetched a snapshot") }
+
+func saidOfIndex(log []byte, message string) (times []time.Time) {
 	for line := range bytes.Lines(log) {
 		var said struct {
 			Time  time.Time `json:"time"`
@@ -36,7 +45,7 @@ func snapshotsIn(log []byte) (times []time.Time) {
 			Log   string    `json:"log"`
 			Error string    `json:"error"`
 		}
-		if json.Unmarshal(line, &said) == nil && said.Msg == "fetched a snapshot" && said.Log == "index" && said.Error == "" {
+		if json.Unmarshal(line, &said) == nil && said.Msg == message && said.Log == "index" && said.Error == "" {
 			times = append(times, said.Time)
 		}
 	}
