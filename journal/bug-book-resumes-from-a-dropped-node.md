@@ -17,9 +17,10 @@ A rebooted seat that lacks an entry which a sibling has committed now counts as 
 3. Keeping it in memory that a seat was behind. The seat copied the third node's entries as it waited, so a restart ended the wait. The disk now notes it before it takes them.
 4. Exempting only the node that has the word. The third node still waited for it to count, which it could not before that node led. So a node that has noted the loss no longer says that it lacks entries.
 5. Waiting as well if the pool names one holder, as it may while a seat moves. Seeds 215 and 633 of `TestSchedulesOfABookWhoseSeatsMove` then stopped within the budget. An alarm in its place was false in the same runs.
+6. Noting that a seat was behind in the file `partial`. That file also keeps a node from vouching for a sibling's repair, so after a power cut a node that had merely lagged left a damaged holder unmended for ever. Seeds 922, 968 and 1139 of `TestDiskSchedules` stopped. The note now has a file of its own, `lagged`.
 
 **What is left.** So a book for which the pool names fewer than two holders still resumes. To end that, a status would have to tell an emptied seat from one that lagged or was a mirror.
 
-**Cost.** No format or message changes. A book in which one disk is lost, and a second node reboots while it lags, waits for the pool. Such a lagging node also ignores `--trust-disk` at a further start, until it has caught up. A node of 89deb96 does not wait.
+**Cost.** One more empty file, which 89deb96 ignores. A book in which one disk is lost, and a second node reboots while it lags, waits for the pool. Such a lagging node also ignores `--trust-disk` at a further start, until it has caught up. A node of 89deb96 does not wait.
 
 **Test.** `TestABookThatLosesBothHoldersWaitsForAnAdministrator`, `TestABookThatLosesTwoDisksResumesFromAWholeHolder`, and on real processes `TestARevocationThatIsLostWithBothHoldersLetsNobodyIn`. `TestKnownIssueABookWithNoHoldersThatLosesTwoDisksResumesUnasked` shows the rest.

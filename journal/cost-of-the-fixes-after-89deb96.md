@@ -35,10 +35,23 @@ By the last pair, the fixes together add 0.1 to 3.5 ms to the median, 3 to 14 ms
 
 The second sync of a log with one node was timed with `--nodes 1 --scale 0.2 --sync 3ms`, at a3e4c666 and 30571657. All six runs are valid. The ordinary median stayed at 54.5 to 54.9 ms, and the worst class's p99 rose from 66, 63 and 64 to 71 in each run.
 
+Later fixes were timed in the same way.
+
+| Fixes | Commit | Ordinary median | Clearance p99 | Query p99 | Report p99 | The nodes' cores |
+|---|---|---|---|---|---|---|
+| Before | 710e996c | 51.4*, 51.6*, 51.9* | 66, 62, 66 | 47, 43, 46 | 52, 52, 53 | 14.5, 14.2, 14.4 |
+| A drone's last word, exact windows, closed pads and late reports | 7acfea5a | 51.4, 51.6*, 51.3 | 61, 61, 60 | 43, 42, 42 | 52, 52, 52 | 13.7, 14.2, 13.7 |
+| Before | 1df28bde | 256*, 390*, 51.7* | 858, 1,082, 64 | 1,481, 1,641, 44 | 716, 801, 53 | 14.9, 17.3, 14.2 |
+| Refused filings' drafts, and the daily limit | b9ad25e4 | 167*, 202*, 100* | 403, 550, 560 | 650, 843, 544 | 316, 422, 468 | 13.9, 14.1, 14.6 |
+| Before | bd6bc1fc | 54.8*, 52.8*, 51.9* | 80, 65, 64 | 54, 47, 44 | 58, 54, 52 | 16.5, 15.8, 15.0 |
+| Those, with ordinary keys, dated holds, brief flags and missed withdrawals | b29d921d | 54.4*, 52.3*, 52.0* | 78, 65, 67 | 52, 46, 44 | 57, 53, 53 | 15.7, 15.5, 15.2 |
+
+The host starved five runs of the second pair, so it shows nothing. The other two show no cost.
+
 ## A wrong guess
 
 The fourth pair first looked like a cost of the drones' fixes, and the fifth like one of replication's. But 0a8cf9b0 was slow in one pair and quick in the next, and the build with both was quick. Runs take about 30 s, so every other one can have the turn of a minute in its timed load, when each node cuts a page of history. That is an inference, since those pairs did not record their times. The first pair kept clear of the turn. What the turn costs, before and after these fixes, has not been measured.
 
 ## Not timed apart
 
-These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were reads under `certified_only`.
+These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were reads under `certified_only`, writes in a pool of one, `may_outrank`, or the fixes after b29d921d.

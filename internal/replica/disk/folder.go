@@ -17,6 +17,7 @@ const (
 	segmentPrefix = "log-"
 	draftSuffix   = ".tmp"
 	partialName   = "partial"
+	laggedName    = "lagged"
 )
 
 // folder is the directory of a Store.

@@ -49,7 +49,7 @@ func (o Options) Salvage(fs vfs.FS, dir string) (*Remains, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := errors.Join(old.copySnapshot(s), s.SetPartial(old.Partial())); err != nil {
+	if err := errors.Join(old.copySnapshot(s), s.SetPartial(old.Partial()), s.SetLagged(old.Lagged())); err != nil {
 		return nil, nil, errors.Join(err, s.Close())
 	}
 	return remains, s, nil
@@ -151,23 +151,6 @@ func (s *Store) copyFrom(file io.Reader, to *Store) error {
 		_, err := io.Copy(w, body)
 		return err
 	}, s.files...)
-}
-
-// Partial reports whether the log may lack entries that its node once held. An empty file records that.
-func (s *Store) Partial() bool {
-	marked, err := s.exists(s.path(partialName))
-	return marked || err != nil
-}
-
-// SetPartial durably creates or removes that file.
-func (s *Store) SetPartial(partial bool) error {
-	var err error
-	if partial {
-		err = s.writeFile(partialName, nil)
-	} else {
-		err = s.fs.RemoveAll(s.path(partialName))
-	}
-	return errors.Join(err, s.sync())
 }
 
 // saltAt is where a segment's head has its salt.

@@ -156,7 +156,7 @@ func (h *Host) write(writes []core.Write) error {
 	sync := false
 	for i, w := range writes {
 		if w.Lacking {
-			if err := h.store.SetPartial(true); err != nil {
+			if err := h.store.SetLagged(true); err != nil {
 				return err
 			}
 		}

@@ -65,7 +65,7 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 	if err := h.notePartial(state); err != nil {
 		return nil, false, err
 	}
-	h.lastWrite, lacking = writeID{series: state.Series, serial: state.Serial}, h.store.Partial()
+	h.lastWrite, lacking = writeID{series: state.Series, serial: state.Serial}, h.Partial()
 	if mark, related, behind := markAgainst(h.Mark, state); !related || behind {
 		head := h.store.Head()
 		sameLog := related && bytes.Equal(mark[writeIDBytes:], head.Chain[:])

@@ -5,6 +5,7 @@ package host
 // before it go. It needs no peer for that, and never stops serving.
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -50,14 +51,14 @@ func (h *Host) SaveIdle() (save func() error) {
 	return h.Cosigned(s.checkpoint)
 }
 
-// Partial reports whether the log began empty, or dropped damaged records, and CaughtUp has not been called since.
-func (h *Host) Partial() bool { return h.store.Partial() }
+// Partial reports whether the log began empty, dropped damaged records or was found behind, and CaughtUp has not been called since.
+func (h *Host) Partial() bool { return h.store.Partial() || h.store.Lagged() }
 
 // CaughtUp records that the node has held all that was committed, so that a log
 // that began empty, or dropped damaged records, counts as whole from now on.
 func (h *Host) CaughtUp() error {
-	if !h.store.Partial() {
+	if !h.Partial() {
 		return nil
 	}
-	return h.store.SetPartial(false)
+	return errors.Join(h.store.SetPartial(false), h.store.SetLagged(false))
 }
