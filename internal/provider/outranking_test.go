@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -56,4 +57,19 @@ func TestMayOutrankWaitsForTheGate(t *testing.T) {
 		polite := &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha), Priority: 1, MayOutrank: map[index.ID]bool{}}
 		w.refused(http.StatusBadRequest, w.Node("alpha-1"), emergency, "polite", polite)
 	})
+}
+
+func TestKnownIssueBeforeTheGateAFilingDisplacesAFlightThatCameAfterItsLastCheck(t *testing.T) {
+	var flags int
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		urgent := &provider.Request{Plan: w.plan(time.Hour, time.Hour, inAlpha), Priority: 1}
+		found, err := a.Check(w.ctx(), emergency, "", urgent)
+		require.NoError(w, err)
+		require.Empty(w, found.Conflicts)
+		w.file(rival, operator, "late", &provider.Request{Plan: urgent.Plan})
+		w.file(a, emergency, "urgent", urgent)
+		flags = len(w.read(rival, "late").Flags)
+	})
+	known.Issue(t, flags == 0, "a flight that the check had not named was displaced")
 }
