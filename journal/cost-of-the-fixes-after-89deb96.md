@@ -45,8 +45,10 @@ Later fixes were timed in the same way.
 | Refused filings' drafts, and the daily limit | b9ad25e4 | 167*, 202*, 100* | 403, 550, 560 | 650, 843, 544 | 316, 422, 468 | 13.9, 14.1, 14.6 |
 | Before | bd6bc1fc | 54.8*, 52.8*, 51.9* | 80, 65, 64 | 54, 47, 44 | 58, 54, 52 | 16.5, 15.8, 15.0 |
 | Those, with ordinary keys, dated holds, brief flags and missed withdrawals | b29d921d | 54.4*, 52.3*, 52.0* | 78, 65, 67 | 52, 46, 44 | 57, 53, 53 | 15.7, 15.5, 15.2 |
+| None | 89deb96 | 51.1*, 52.1*, 51.9* | 62, 75, 64 | 45, 54, 47 | 52, 58, 54 | 14.8, 14.1, 14.5 |
+| All together | 5abfe5bc | 55.5*, 53.1*, 54.9* | 91, 70, 76 | 60, 49, 52 | 66, 55, 58 | 16.0, 15.2, 15.9 |
 
-The host starved five runs of the second pair, so it shows nothing. The other two show no cost.
+The host starved five runs of the second pair, so it shows nothing. The first and third show no cost. In the last, the largest node took 455 to 473 MB, against 381 to 393.
 
 ## A wrong guess
 

@@ -138,6 +138,8 @@ func TestAnAcceptedLossResumesFromAMirrorsLogIfThatIsTheLongest(t *testing.T) {
 	g.members["a0"].write([]byte("the damaged one"))
 	for _, m := range g.members {
 		m.requireSees("the damaged one")
+		// A node that no commit waited for applies an entry before it has written it.
+		require.Eventually(t, func() bool { return m.stores("the damaged one") }, time.Minute, 10*time.Millisecond)
 	}
 	longest := g.members["c1"]
 	if longest.Status().Voter {
