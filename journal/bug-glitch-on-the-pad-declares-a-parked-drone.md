@@ -12,6 +12,6 @@
 
 **Tried.** Asking for two breaks within 5 s cured that, but twins then show themselves later. Over 96 cases with a parked spare, its place was reported 16 times, up from 4. A wrong place is worse than a needless hazard, so one break still counts.
 
-**Still open.** Those 4 reports said `ground`, with both drones on their pads. The same trial with a twin that flies had its place reported from the air in 12 of 96 cases: once or twice if it was near, and 11 times in 14 s from 600 m away. No fix has been tried. See `TestKnownIssueATwinInTheAirIsReportedAsTheDrone`.
+**Still open.** Those 4 reports said `ground`, with both drones on their pads. The same trial with a twin that flies had its place reported from the air in 12 of 96 cases: once or twice if it was near, and 11 times in 14 s from 600 m away. That has [its own page](bug-twin-in-the-air-is-reported-as-the-drone.md).
 
 **Test.** `TestAFixThatGlitchesOnThePadIsNoSecondDrone`, on four kinds of link.

@@ -16,10 +16,10 @@ import (
 func (r *rig) spare(booted time.Time) (switchOff func()) { return r.spareAt(350, booted) }
 
 func (r *rig) spareAt(northM float64, booted time.Time) (switchOff func()) {
-	return r.alsoHear(&rig{truth: truth{northM: northM}, booted: booted})
+	return r.alsoHear(&rig{truth: truth{northM: northM}, booted: booted}, 0)
 }
 
-func (r *rig) alsoHear(other *rig) (switchOff func()) {
+func (r *rig) alsoHear(other *rig, northMS float64) (switchOff func()) {
 	off := make(chan struct{})
 	go func() {
 		for wait := step / 4; ; wait = step {
@@ -28,7 +28,8 @@ func (r *rig) alsoHear(other *rig) (switchOff func()) {
 				return
 			case <-time.After(wait):
 			}
-			for _, m := range other.telemetry(0, 0) {
+			other.northM += northMS / 2
+			for _, m := range other.telemetry(northMS, 0) {
 				other.sequence++
 				r.frames <- &frame.V2Frame{SequenceNumber: other.sequence, SystemID: system, ComponentID: 1, Message: m}
 			}

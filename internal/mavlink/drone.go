@@ -117,6 +117,9 @@ func (d *drone) hearHeartbeat(m *common.MessageHeartbeat, sequence byte, now tim
 	if shown := d.identity.otherShown(); d.identity.flew.IsZero() && shown.After(twins.shownAt) { // Nothing shows which of the two is the flight's.
 		twins.confused, twins.shownAt = true, shown
 	}
+	if twins.confused && twins.heardAt.Sub(d.disarmedAt) > patience { // Both are armed, so the one that is left may be either.
+		d.identity.mayBeSwapped = true
+	}
 	twins.settle(armed || d.stage == flying, d.fliesAlone(now), now)
 }
 
@@ -152,7 +155,7 @@ func (d *drone) hearFix(m *common.MessageGpsRawInt, sequence byte, now time.Time
 func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, now time.Time) {
 	d.clock.correct(milliseconds(m.TimeBootMs), sequence, now)
 	at := position(m, d.clock.date(milliseconds(m.TimeBootMs)))
-	d.identity.twins.compare(at, d.latest, now)
+	d.identity.twins.compare(at, d.latest, d.stage == flying, now)
 	if !timely(at.Time, now) || !at.Time.After(d.latest.Time) {
 		return
 	}
@@ -202,7 +205,7 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return twoDrones
 	case d.identity.twins.confused:
 		return twoDrones
-	case slow && (d.stage == flying || d.saysFlying(now)) && d.identity.standsApart(at, now):
+	case (d.stage == flying || d.saysFlying(now)) && d.identity.isApart(at, slow, now):
 		return twoDrones
 	case !sameBoot(d.clock.booted, d.identity.flew) && d.identity.shared(now): // Nothing shows which of the two is the flight's.
 		return twoDrones

@@ -31,7 +31,7 @@ type identity struct {
 	climbMS float64
 	// stranger is the boot time of the latest autopilot that first showed itself away from where the drone was lost.
 	stranger time.Time
-	// mayBeSwapped is whether a stranger has been reported. The drone that was lost may then be in the air still.
+	// mayBeSwapped is whether a stranger or a twin may have been reported. The drone that was lost may then be in the air still.
 	mayBeSwapped bool
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
 	leapedTo client.LngLat
@@ -106,11 +106,14 @@ func (i *identity) isStranger(booted time.Time, at client.Position, slow bool) b
 	return sameBoot(booted, i.stranger)
 }
 
-// standsApart reports whether a position that stands still is not where the drone's speed has just taken it.
-// It is a spare's, before twins have shown themselves, or else a corrected fix, which is followed once no other comes.
-func (i *identity) standsApart(at client.Position, now time.Time) bool {
-	if now.Sub(i.takenAt) >= correctedAfter {
+// isApart reports whether a position is not where the drone's speed has just taken it. It is another
+// drone's, before twins have shown themselves, or else a corrected fix, which is followed once no other comes.
+func (i *identity) isApart(at client.Position, slow bool, now time.Time) bool {
+	switch {
+	case now.Sub(i.takenAt) >= correctedAfter:
 		return false
+	case !slow:
+		return isUnexplained(i.last, at)
 	}
 	flownM := math.Hypot(*i.last.SpeedMS, i.climbMS) * min(at.Time.Sub(i.last.Time), time.Second).Seconds()
 	return apartM(i.last, at) > stillStepM+flownM
@@ -131,7 +134,7 @@ func (i *identity) leaps(at client.Position, flies bool, armedAt, now time.Time)
 	switch {
 	case !flies && !i.alone.flew:
 		i.alone = solo{}
-	case i.alone.since.IsZero():
+	case i.alone.since.IsZero(), i.twins.heardAt.After(i.alone.since): // It is not alone while a twin is heard.
 		i.alone.since = now
 	case armedAt.Sub(i.alone.since) >= correctedAfter:
 		i.alone, i.last = solo{}, at
@@ -147,11 +150,11 @@ func (i *identity) outOfReach(at client.Position, now time.Time) bool {
 	switch {
 	case i.last.Time.IsZero(), acrossM <= samePlaceM:
 		return false
-	case acrossM > reachM(at.Time.Sub(i.last.Time)):
+	case acrossM > reachM(at.Time.Sub(i.last.Time)), i.shared(now) && distanceM(at.Point, i.leapedTo) <= samePlaceM:
 		i.leapedTo = at.Point
 		return true
 	}
-	return i.shared(now) && distanceM(at.Point, i.leapedTo) <= samePlaceM
+	return false
 }
 
 // reachM is how far apart two positions of one drone can be.

@@ -65,17 +65,13 @@ func TestKnownIssueAGlitchJustAfterLostFramesDeclaresAParkedDrone(t *testing.T) 
 	known.Issue(t, kept, "a drone that never left its pad is declared")
 }
 
-func TestKnownIssueATwinInTheAirIsReportedAsTheDrone(t *testing.T) {
-	kept := true
+func TestKnownIssueANearTwinInTheAirIsReportedAsTheDrone(t *testing.T) {
+	var kept bool
 	simulate(t, func(r *rig) {
 		r.run(Bridge{})
-		r.takeOff()
-		defer r.alsoHear(&rig{truth: truth{northM: -600, upM: 30}, armed: true, booted: r.booted.Add(-step)})()
+		r.loseBesideATwin()
 		r.stay(30)
-		for _, at := range r.reports {
-			kept = kept && distanceM(at.Point, north(0)) < 1
-		}
-		r.reports = nil // The rig would fail them.
+		kept = distanceM(r.last().Point, north(0)) < 1
 	})
-	known.Issue(t, kept, "a twin's place is reported, 600 m from a drone that is in good contact")
+	known.Issue(t, kept, "a twin's place is reported, 120 m from a drone that has fallen silent")
 }

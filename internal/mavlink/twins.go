@@ -57,7 +57,7 @@ func (t *twins) armedByTurns(now time.Time) bool { return now.Sub(t.turns[0]) <=
 
 func (t *twins) show(now time.Time) {
 	t.heardAt = now
-	if now.Sub(t.apartAt) > maxGap {
+	if t.confused || now.Sub(t.apartAt) > maxGap { // Twins that part do not say which was which.
 		t.confused, t.shownAt = true, now
 	}
 }
@@ -94,8 +94,8 @@ func (t *twins) clockWasSet(c *clock, date, booted, now time.Time) bool {
 }
 
 // compare looks at two positions that came one after the other. Twins that booted at the very same moment show only here.
-// One drone's fix can jump too, so the heartbeats must also be saying armed and disarmed by turns.
-func (t *twins) compare(a, b client.Position, now time.Time) {
+// One drone's fix can jump too, so two voices must also be heard. On the pad, where a fix settles, only heartbeats count as voices.
+func (t *twins) compare(a, b client.Position, flying bool, now time.Time) {
 	if a.Point == (client.LngLat{}) || b.Point == (client.LngLat{}) { // It has no fix.
 		return
 	}
@@ -107,7 +107,7 @@ func (t *twins) compare(a, b client.Position, now time.Time) {
 		t.apartAt, t.left = now, b.Point
 	}
 	inTwoPlaces := between <= time.Second && isUnexplained(a, b)
-	if inTwoPlaces && t.armedByTurns(now) {
+	if inTwoPlaces && (t.armedByTurns(now) || flying && t.twoVoices(now)) {
 		t.show(now)
 	}
 }

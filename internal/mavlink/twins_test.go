@@ -124,3 +124,62 @@ func TestADroneWithANewBatteryIsReportedAfterAnUnheardLanding(t *testing.T) {
 		}
 	}
 }
+
+func TestATwinInTheAirIsNotReportedWhileBothAreHeard(t *testing.T) {
+	for _, awayM := range []float64{-30, -120, -600, -3000} {
+		for _, laterMS := range []int{-4000, -1500, -500, -200, 0, 200, 500, 1500, 4000} {
+			for _, number := range []byte{0, 70, 140, 210} {
+				for _, speedMS := range []float64{0, 15} {
+					t.Run(fmt.Sprint(awayM, laterMS, number, speedMS), func(t *testing.T) {
+						simulate(t, func(r *rig) {
+							r.run(Bridge{})
+							r.takeOff()
+							twin := r.twinAt(awayM)
+							twin.booted, twin.sequence = r.booted.Add(time.Duration(laterMS)*time.Millisecond), r.sequence+number
+							switchOff := r.alsoHear(twin, -speedMS)
+							r.move(2, speedMS, 0)
+							if -awayM < samePlaceM && speedMS > 0 { // See TestKnownIssueANearTwinInTheAirIsReportedAsTheDrone.
+								r.reports = r.reports[:1]
+							}
+							r.move(38, speedMS, 0)
+							require.True(r, r.declarations > 0 || time.Since(r.last().Time) < declareAfter, "the drone is neither reported nor declared")
+							switchOff()
+							r.move(15, speedMS, 0)
+							for _, at := range r.reports {
+								require.GreaterOrEqual(r, at.Point[1], north(-1)[1], "at %v", at.Time)
+							}
+							require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+							r.reports = nil // Their dates may be off by clockJitter.
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+// twinAt is a drone that booted with the rig's, and is in the air.
+func (r *rig) twinAt(northM float64) *rig {
+	return &rig{truth: truth{northM: northM, upM: 30}, armed: true, booted: r.booted}
+}
+
+// loseBesideATwin has a twin fly near the drone, which then hovers unheard. From then on the rig is the twin.
+func (r *rig) loseBesideATwin() {
+	r.takeOff()
+	switchOff := r.alsoHear(r.twinAt(-120), 0)
+	r.stay(10)
+	switchOff()
+	r.northM = -120
+}
+
+func TestATwinThatFlewBesideTheDroneNeverEndsItsFlight(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{Landings: 1})
+		r.loseBesideATwin()
+		r.move(47, 10, 0)
+		r.land()
+		r.stay(30)
+		require.Equal(r, client.StatusGround, r.last().Status)
+		require.Zero(r, r.ends)
+	})
+}
