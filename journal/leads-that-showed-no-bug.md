@@ -6,5 +6,3 @@ Independent testing of 89deb96 left these, which have no test.
 |---|---|
 | A key in a webhook's URL is given back whole | Only its own operator's credentials read it, and a receiver trusts a message by its signature. The manual now says so |
 | A `.plan` that was made offline can name the wrong autopilot | Nothing in the file shows that. A route's `autopilot` overrides it, and QGroundControl's source has a warning for the upload of such a plan |
-| One hazard was missing after an upgrade from 280435f | It was seen once, its drone may have recovered, and a directed test held. It has not been run again |
-| Four answers said `majority` of what had been `certified` | They were never traced. One cause of that, a restart of every node, has since been fixed |

@@ -37,14 +37,14 @@ A reading of the manual of 89deb96 found 48 places where it promised less than a
 | 503 just after a restart | Price | The node must not judge by an old time |
 | An import beside a change by hand | Restored (gate) | It still gets 412, but its sky is closed |
 | Standard clients' turns, Down marks and scopes | Price | Turns end starvation, and the standard asks for the 412. |
-| History of a stall; old signers | Restored (gate); listed | `HistoryIsUnprovedOnceItsSignersHaveNewKeys` |
+| History of a stall; old signers | Restored (gate) | `TestHistoryOfAStallDoubtsOnlyTheWriteThatWaited`, `TestHistoryIsProvedAgainOnceItsSignersHaveNewKeys` |
 | ID tokens, an issuer's keys, and ending logins | Price; restored | The first two shut out tokens that should not work. Shutting a login out now replaces passes |
 | Fewer writes while the pool is behind | Price | It keeps one operator from filling the log's queue |
 | Four faults that were newly admitted | Restored; listed | A late report no longer lifts a landed drone (gate), and a forged claim no longer forces `majority`. `APowerCutAsASeatMovesOutlastsTrustDisk`, `ALiveCopyOfALoneNodeTakesAwayClosedFlights` |
 | What the checker watches | Restored in part | It watches far drones again. It still cannot place some heights, which is a limit of the rig |
 | A hub's 591 flights an hour | No promise | It is a figure. Drones that halt need the larger volumes |
 | `certified` that goes back, or does not come | Restored in part; listed | At the node that answered, it no longer goes back after every node is killed. `ASeatThatRebootsAsAProviderStopsLeavesFourUncertified` |
-| Repeats that have no name, or are old | Listed | `ALatePlainWriteLandsIfItsConnectionStaysOpen`, `AnOrdinaryKeyThatIsForgottenAppliesAgain` |
+| Repeats that have no name, or are old | Listed | `ARepeatWithNoKeyAppliesAgain`, `AnOrdinaryKeyThatIsForgottenAppliesAgain` |
 | An entry that panics | Listed | `ACommandThatPanicsStopsThePoolWhileANodeIsDown` |
 | A revocation replaces passes | Price | The revoked credential could have read them |
 | Credentials wait to be confirmed after a restore | Price | They may have been revoked since the backup |

@@ -3,7 +3,9 @@ package api
 // These tests show bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
+	"net/http"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +29,22 @@ func TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain(t *testing.T) {
 		require.NoError(t, b.Do(t.Context(), txn))
 	})
 	known.Issue(t, stands, "a repeat with the same Idempotency-Key replaced a later change")
+}
+
+func TestKnownIssueARepeatWithNoKeyAppliesAgain(t *testing.T) {
+	var stands bool
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		const path = "/v1/flights/f"
+		require.Equal(t, 201, do("PUT", path, http.Header{}, fromNow(0)).Code)
+		change := fromNow(1)
+		require.Equal(t, 200, do("PUT", path, http.Header{"If-Match": {"*"}}, change).Code)
+		colleagues := do("PUT", path, http.Header{"If-Match": {"*"}}, fromNow(2)).Header().Get("ETag")
+		require.NotEmpty(t, colleagues)
+		do("PUT", path, http.Header{"If-Match": {"*"}}, change)
+		inForce := do("GET", path, http.Header{}, nil).Header().Get("ETag")
+		require.NotEmpty(t, inForce)
+		stands = inForce == colleagues
+	})
+	known.Issue(t, stands, "a repeat with no key replaced a later change")
 }
