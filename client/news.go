@@ -50,7 +50,7 @@ func (s *Stream) missedNews() (_ Event, found bool) {
 		case err == nil:
 			news.State, news.Token, news.Custodian, news.HandoffOverdue = f.State, f.Token, f.Custodian, f.HandoffOverdue
 			news.Flags = append(news.Flags, f.Flags...)
-		case StatusOf(err) != http.StatusNotFound:
+		case StatusOf(err) != http.StatusNotFound, fromProxy(err):
 			s.toRead = nil
 			return Event{}, false
 		}

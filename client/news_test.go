@@ -25,7 +25,7 @@ func TestAStreamTellsOfFlagsThatWereLiftedBetweenConnections(t *testing.T) {
 			answer(200, cursor+news("away", `"state":"activated","custodian":"them"`)+news("back", `"state":"activated","custodian":"us"`)+
 				news("lifted", flagged)+news("lost", flagged)+news("still", flagged)+cursor),
 			answer(200, cursor+news("still", flagged)+cursor),
-			answer(200, `{"state":"ended"}`), answer(200, `{"state":"accepted"}`), answer(404, ""))
+			answer(200, `{"state":"ended"}`), answer(200, `{"state":"accepted"}`), answer(404, problem))
 		stream, err := c.Events(t.Context(), client.EventOptions{Flights: true, Raw: raw})
 		require.NoError(t, err)
 		for range 6 {
@@ -41,6 +41,25 @@ func TestAStreamTellsOfFlagsThatWereLiftedBetweenConnections(t *testing.T) {
 		}
 		stream.Close()
 	}
+}
+
+func TestAProxysNotFoundLiftsNoFlag(t *testing.T) {
+	const cursor = "id: 2\n\n"
+	c := script(t, client.Config{},
+		answer(200, cursor+"event: flight\ndata: {\"id\":\"f\",\"flags\":[{\"reason\":\"outranked\"}]}\n\n"+cursor),
+		answer(200, cursor+cursor+cursor), answer(404, "no such route"), answer(200, `{"state":"ended"}`))
+	stream, err := c.Events(t.Context(), client.EventOptions{Flights: true})
+	require.NoError(t, err)
+	defer stream.Close()
+	var states []string
+	for len(states) < 2 {
+		event, err := stream.Next()
+		require.NoError(t, err)
+		if event.Flight != nil {
+			states = append(states, event.Flight.State)
+		}
+	}
+	require.Equal(t, client.StateEnded, states[1])
 }
 
 func TestAStreamTriesTheSeatOnceBothMirrorsAreSilent(t *testing.T) {
