@@ -11,8 +11,11 @@ package usage
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -34,7 +38,7 @@ const draftBytes = 256
 // filedPrefix and an operator's name hold its draining, as JSON.
 const filedPrefix = "u1"
 
-// settledKey holds the keys of the holds that the latest count has replaced, for the book's watchers.
+// settledKey holds the keys of the holds that the latest count has replaced, or the name of its save, for the book's watchers.
 const settledKey = holdsPrefix + "s"
 
 // filedInterval is how often a node adds its own counts to the book's, if no hold waits for that.
@@ -44,6 +48,8 @@ const filedInterval = time.Second
 type filed struct {
 	mu      sync.Mutex
 	unsaved map[string]draining
+	// sent has the part of that which each save adds, by its name, while that may yet be seen to land.
+	sent map[string]map[string]float64
 	// finished has the keys of holds whose filings have all been counted, which the book has yet to be told.
 	finished []string
 	triedAt  time.Time
@@ -94,8 +100,33 @@ func (f *filed) isDue() bool {
 	return len(f.finished) > 0 || len(f.unsaved) > 0 && time.Since(f.triedAt) >= filedInterval
 }
 
-// saveFiled adds this node's counts to the book's, and settles the holds that stood for them.
-// A count whose write gets no answer may be added twice, and its holds are left to lapse. It returns the last word that it sent, or nil.
+// landed takes out of what is unsaved all that the saves with some names have added to the book.
+func (f *filed) landed(names ...string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, name := range names {
+		for operator, bytes := range f.sent[name] {
+			left := f.unsaved[operator]
+			left.Bytes, left.highest = left.Bytes-bytes, left.Limit
+			if f.unsaved[operator] = left; left.Bytes <= 0 {
+				delete(f.unsaved, operator)
+			}
+		}
+		delete(f.sent, name)
+	}
+}
+
+// failed leaves a save's holds for the next to settle. Its name is kept only if it may land.
+func (f *filed) failed(name string, finished []string, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.finished = append(f.finished, finished...)
+	if refusal, ok := errors.AsType[*fail.Error](err); ok && refusal.Status != http.StatusGatewayTimeout {
+		delete(f.sent, name)
+	}
+}
+
+// saveFiled adds this node's counts to the book's, and settles the holds that stood for them. It returns the last word that it sent, or nil.
 func (m *Meter) saveFiled(ctx context.Context) (sent *book.Pending) {
 	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
@@ -107,42 +138,66 @@ func (m *Meter) saveFiled(ctx context.Context) (sent *book.Pending) {
 		return nil
 	}
 	f.mu.Lock()
-	unsaved, finished := maps.Clone(f.unsaved), f.finished
+	all, finished, inDoubt := slices.Collect(maps.Keys(f.unsaved)), f.finished, len(f.sent) > 0
 	f.finished, f.triedAt = nil, time.Now()
 	f.mu.Unlock()
-	for operators := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), records.BatchRecords) {
-		err := m.logs.RetryBook(ctx, func() (txn book.Txn, _ error) {
-			for _, operator := range operators {
-				key := filedPrefix + operator
-				record, _, err := m.book.Get(key)
-				if err != nil {
-					return txn, err
-				}
-				var saved draining
-				_ = json.Unmarshal(record, &saved)                                         // If there is none, nothing was filed.
-				value, _ := json.Marshal(saved.plus(unsaved[operator], m.proposer.Time())) // Its numbers are finite.
-				txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(key, record)), append(txn.Puts, book.Put{Key: key, Value: value})
-			}
-			return txn, nil
+	for operators := range slices.Chunk(all, records.BatchRecords) {
+		var name string
+		err := m.logs.RetryBook(ctx, func() (book.Txn, error) {
+			name = rand.Text()
+			return m.addingFiled(ctx, name, operators, inDoubt)
 		})
 		if err != nil {
+			f.failed(name, finished, err)
 			return nil
 		}
-		f.mu.Lock()
-		for _, operator := range operators {
-			left := f.unsaved[operator]
-			left.Bytes, left.highest = left.Bytes-unsaved[operator].Bytes, left.Limit
-			if f.unsaved[operator] = left; left.Bytes <= 0 {
-				delete(f.unsaved, operator)
-			}
-		}
-		f.mu.Unlock()
+		f.landed(name)
 	}
+	f.mu.Lock()
+	clear(f.sent) // The condition of any earlier save fails from now on.
+	f.mu.Unlock()
 	for keys := range slices.Chunk(finished, releaseBatch) {
-		value, _ := json.Marshal(keys)
-		sent, _ = m.book.Submit(book.Txn{Puts: []book.Put{{Key: settledKey, Value: value}}, Urgent: true})
+		sent, _ = m.book.Submit(book.Txn{Puts: []book.Put{settling(keys...)}, Urgent: true})
 	}
 	return sent
+}
+
+func settling(keys ...string) book.Put {
+	value, _ := json.Marshal(keys) // It holds only text.
+	return book.Put{Key: settledKey, Value: value}
+}
+
+// addingFiled returns the transaction that saves some operators' counts. It shows its name to the book's watchers,
+// so this node learns that it has landed even with no answer. inDoubt says that an earlier one has had none.
+func (m *Meter) addingFiled(ctx context.Context, name string, operators []string, inDoubt bool) (txn book.Txn, err error) {
+	stored := make([][]byte, len(operators))
+	for i, operator := range operators {
+		if stored[i], _, err = m.book.Get(filedPrefix + operator); err != nil {
+			return txn, err
+		}
+	}
+	if inDoubt { // If those records have the earlier save, landed must know that. If it lands later, the conditions fail.
+		if err := m.book.Barrier(ctx); err != nil {
+			return txn, err
+		}
+	}
+	f, now, adds := &m.tally.filed, m.proposer.Time(), map[string]float64{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, operator := range operators {
+		unsaved, isLeft := f.unsaved[operator]
+		if !isLeft {
+			continue
+		}
+		var saved draining
+		_ = json.Unmarshal(stored[i], &saved)              // If there is none, nothing was filed.
+		value, _ := json.Marshal(saved.plus(unsaved, now)) // Its numbers are finite.
+		key := filedPrefix + operator
+		txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(key, stored[i])), append(txn.Puts, book.Put{Key: key, Value: value})
+		adds[operator] = unsaved.Bytes
+	}
+	f.sent[name], txn.Puts = adds, append(txn.Puts, settling(name))
+	return txn, nil
 }
 
 // filedBy returns a caller's count, without its holds.

@@ -165,6 +165,7 @@ func (m *Meter) watchHolds() (stop func()) {
 			var keys []string
 			_ = json.Unmarshal(e.Value, &keys) // A hold that is not settled lapses.
 			h.settle(keys)
+			m.tally.filed.landed(keys...)
 		case json.Unmarshal(e.Value, &release) == nil:
 			h.release(release)
 		}

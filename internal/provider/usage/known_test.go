@@ -9,6 +9,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 // refusedAfterADeath returns for how long a dead node's hold keeps a sibling from filing.
@@ -46,4 +47,15 @@ func TestARestartDoesNotProlongADeadNodesHold(t *testing.T) {
 func TestKnownIssueADeadNodesHoldRefusesFilingsNearALimit(t *testing.T) {
 	lasted := refusedAfterADeath(t, false)
 	known.Issue(t, lasted == 0, "a filing within its limit got 503 for %v", lasted)
+}
+
+func TestKnownIssueASaveThatASnapshotSkipsCountsFilingsTwice(t *testing.T) {
+	cleared := fileBesideAFailedSave(t, providertest.Hold, func(a, b *node) {
+		a.BookLog.Cut(true)
+		a.BookLog.Release()
+		time.Sleep(5 * time.Second)
+		a.TakeBookOf(t, b)
+		a.BookLog.Cut(false)
+	})
+	known.Issue(t, cleared == 8, "%d more filings were cleared, where 8 fit", cleared)
 }

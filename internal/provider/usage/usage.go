@@ -178,6 +178,7 @@ func (m *Meter) Start(ctx context.Context, duties *attempts.Duties) (stop func()
 	u := &m.tally
 	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, m.Counts
 	u.astray, u.filed.saving = map[string]int64{}, make(chan struct{}, 1)
+	u.filed.sent = map[string]map[string]float64{}
 	u.waste.drainedAt = map[waster]time.Time{}
 	unobserve := m.index.Observe(&u.stale)
 	unwatch := m.records.WatchNames(u.stale.name, u.stale.addAll)
