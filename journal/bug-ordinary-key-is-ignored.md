@@ -16,4 +16,4 @@ At first no declaration had a stamp, on the ground that an alarm frees no sky. I
 
 **Cost.** One hash of the body. A write with such a key that names no version, as most cancellations do, waits for one write of the book. A filing, an activation, a report and an alarm with no volumes do not. A program that sends one constant key, and the same request twice on purpose, gets the first answer or 504.
 
-**Test.** `api.TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid` goes through every route that writes. `TestAForgottenCallWithAnOrdinaryKeyDoesNotApplyAgain` and the four after it cover the stamp. `TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain` shows the rest.
+**Test.** `api.TestARepeatWithAnOrdinaryKeyDoesNotUndoWhatAColleagueDid` goes through every route that writes. `TestAForgottenCallWithAnOrdinaryKeyDoesNotApplyAgain` and the four after it cover the stamp. `TestAForgottenDeclarationWithADatedKeyOnlyAddsItsVolumes` and `TestAForgottenDeclarationThatCannotJoinALaterOneChangesNothing` cover a declaration with an `airpact:` key. `TestKnownIssueAnOrdinaryKeyThatIsForgottenAppliesAgain` shows the rest.

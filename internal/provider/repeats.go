@@ -121,13 +121,23 @@ func (p *Provider) filedBefore(ctx context.Context, id index.ID) *index.Verdict 
 // It is for a node that has forgotten that try. The fence puts the basis of any change after it, and so after that try's basis.
 // Giving back moves no basis, but it leaves the filing's fingerprint.
 func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool {
-	call, repeats := attempts.CallOf(ctx)
-	earlier, sure := p.index.Recall(index.FilingsOf(p.id), p.changeName(call), repeats)
-	if earlier == nil && sure {
+	call, since := attempts.CallOf(ctx)
+	if since == 0 {
 		return false
 	}
-	e := p.index.Get(filing.ID)
-	return repeats != 0 && e != nil && e.Version > 1 && (e.PlannedOn > repeats || e.Fingerprint == filing.Fingerprint)
+	undated := since == attempts.Undated
+	if undated { // A filing leaves no stamp, so its first try may be of any age.
+		since = 0
+	}
+	earlier, sure := p.index.Recall(index.FilingsOf(p.id), p.changeName(call), since)
+	switch e := p.index.Get(filing.ID); {
+	case earlier == nil && sure, e == nil, e.Version == 1:
+		return false
+	case undated:
+		return p.mayHaveBegunAs(filing)
+	default:
+		return e.PlannedOn > since || e.Fingerprint == filing.Fingerprint
+	}
 }
 
 // orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made,

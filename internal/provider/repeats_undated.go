@@ -10,11 +10,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -96,4 +98,28 @@ func (f *firstTry) update(ctx context.Context, next func(stamped uint64) uint64)
 			return
 		}
 	}
+}
+
+// mayHaveBegunAs reports whether a flight's timeline leaves open that a filing gave it its first plan.
+func (p *Provider) mayHaveBegunAs(filing *index.Commit) bool {
+	first, err := p.Timelines.FirstPlans(filing.ID)
+	if err != nil || len(first) == 0 {
+		return true
+	}
+	return slices.ContainsFunc(first, func(granted *geo.Plan) bool { return mayBeGrantOf(granted, filing) })
+}
+
+// mayBeGrantOf compares only a plan's last volume, since a filing may have been granted without its past.
+func mayBeGrantOf(granted *geo.Plan, filing *index.Commit) bool {
+	last := granted.Len() - 1
+	_, grantedEnd := granted.Times(last)
+	for _, asked := range filing.Plans() {
+		for i := range asked.Len() {
+			_, end := asked.Times(i)
+			if delay := grantedEnd - end; delay >= 0 && delay <= filing.Window && geo.SameOutline(asked, i, granted, last) {
+				return true
+			}
+		}
+	}
+	return false
 }

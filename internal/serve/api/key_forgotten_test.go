@@ -13,6 +13,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // repeatLate sends a change with an ordinary key, and repeats it after a colleague's, once the node has forgotten its verdict.
@@ -113,5 +114,73 @@ func TestAForgottenDeclarationWithdrawsNoLaterOnesVolumes(t *testing.T) {
 		require.Equal(t, 409, fileAt(2))
 		declare("new", 1)
 		require.Equal(t, 201, fileAt(2))
+	})
+}
+
+// declareTwice declares some pads under an "airpact:" key, and repeats that after a colleague's, once the node has forgotten it.
+// It returns the repeat's status, and those of filings on the first pad of each.
+func declareTwice(t *testing.T, volumesEach int) (repeat, onMine, onColleagues int) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		began := time.Now()
+		declare := func(key *string, number int) int {
+			declared := client.Declaration{State: client.StateContingent}
+			for i := range volumesEach {
+				volume := pad(number)
+				volume.Start, volume.End = began, began.Add(9*time.Minute-time.Duration(i)*time.Second)
+				declared.Volumes = append(declared.Volumes, volume)
+			}
+			for {
+				answer := do("POST", "/v1/flights/f/declare", http.Header{client.KeyHeader: {*key}}, declared)
+				if answer.Code != http.StatusTooEarly {
+					return answer.Code
+				}
+				*key = answer.Header().Get(client.KeyHeader)
+			}
+		}
+		require.Equal(t, 201, do("PUT", "/v1/flights/f", http.Header{}, fromNow(0)).Code)
+		require.Equal(t, 200, do("POST", "/v1/flights/f/activate", http.Header{}, nil).Code)
+		mine, colleagues := "airpact:mine", "airpact:colleague"
+		require.Equal(t, 200, declare(&mine, 1))
+		require.Equal(t, 200, declare(&colleagues, 2))
+		forgetCalls(t, func(path string, header http.Header) int { return do("DELETE", path, header, nil).Code })
+		repeat = declare(&mine, 1)
+		onMine, onColleagues = do("PUT", "/v1/flights/one", http.Header{}, fromNow(1)).Code, do("PUT", "/v1/flights/two", http.Header{}, fromNow(2)).Code
+	})
+	return repeat, onMine, onColleagues
+}
+
+func TestAForgottenDeclarationWithADatedKeyOnlyAddsItsVolumes(t *testing.T) {
+	repeat, onMine, onColleagues := declareTwice(t, 1)
+	require.Equal(t, []int{200, 409, 409}, []int{repeat, onMine, onColleagues})
+}
+
+func TestAForgottenDeclarationThatCannotJoinALaterOneChangesNothing(t *testing.T) {
+	repeat, onMine, onColleagues := declareTwice(t, index.MaxHazardVolumes/2+1)
+	require.Equal(t, []int{504, 201, 409}, []int{repeat, onMine, onColleagues})
+}
+
+func TestAForgottenFilingWithAnOrdinaryKeyIsNotCalledRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, do := direct(t)
+		file := func(flight, key string, request client.FlightRequest) int {
+			return do("PUT", "/v1/flights/"+flight, http.Header{client.KeyHeader: {key}}, request).Code
+		}
+		plain, delayed, other := fromNow(0), fromNow(0), fromNow(3)
+		delayed.DelayUpToS = 7200
+		require.Equal(t, 201, file("plain", "order-17", plain))
+		require.Equal(t, 201, file("delayed", "order-18", delayed))
+		require.Equal(t, 200, do("PUT", "/v1/flights/plain", http.Header{"If-Match": {"*"}}, fromNow(1)).Code)
+		require.Equal(t, 200, do("PUT", "/v1/flights/delayed", http.Header{"If-Match": {"*"}}, fromNow(2)).Code)
+		require.Equal(t, 200, file("plain", "order-17", plain))
+		require.Equal(t, 428, file("plain", "a new call", plain))
+		for i := range 2 {
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, 201, file(uuid.NewString(), uuid.NewString(), fromNow(4+i)))
+		}
+		require.Equal(t, 504, file("plain", "order-17", plain))
+		require.Equal(t, 504, file("delayed", "order-18", delayed))
+		require.Equal(t, 428, file("plain", "order-19", other), "the flight was filed with another plan")
+		require.Equal(t, 428, do("PUT", "/v1/flights/plain", http.Header{}, plain).Code, "it has no key")
 	})
 }
