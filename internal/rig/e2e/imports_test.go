@@ -60,7 +60,8 @@ func layerOf(t *testing.T, path string) int {
 
 func TestImportsPointDown(t *testing.T) {
 	t.Parallel()
-	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
+	// A pattern of import paths would have Go fetch the go.mod of every module that might match it.
+	listing, err := exec.Command("go", "list", "-C", "../../..", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
 	require.NoError(t, err)
 	require.Contains(t, string(listing), module+"internal/node ")
 	for line := range strings.Lines(string(listing)) {
