@@ -31,3 +31,5 @@ Keeping the pad adds a byte to each flight. It was first stored beside a flight'
 **A third test found that a cut pad kept its old times.** It passed them to each later plan from the same pad. So a flight that was postponed past a restriction was refused, and one that shortened its stay and missed it was cleared from a closed pad. A plan that begins on its own pad now needs no cut one, and a pad that is kept takes its time from the new plan. See `index.TestAPlanWithItsOwnPadTakesOffAtItsOwnTime`.
 
 **It also found that a hop spared a drone for good.** One that lifted off, landed on its pad and was postponed was activated there under a restriction. A drone that has flown is now checked too if its last `ground` was from the pad, and the checker allows that refusal only after a `ground`. See `index.TestAClosedPadRefusesADroneThatHasLandedOnIt`. `TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` demanded just such an activation, so its drone now lands at a stop.
+
+**A fourth test found a false refusal.** A plan that had lost its pad was postponed by sending its stored volumes with later times. Its activation got 409 for a restriction that ended 80 s before it would leave, where 89deb96 gave 200. The pad was searched at the present. It is now searched when the drone would leave, which is the plan's start if that is ahead. This costs nothing, and is within pool version 5. Two more cases of `index.TestAPlanWithItsOwnPadTakesOffAtItsOwnTime` postpone such a plan past a closure and into one, and the first fails without the fix.

@@ -167,7 +167,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	}
 	if !d.saysArmed || d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND {
 		d.stand = stand{}
-	} else if d.doubt == noDoubt {
+	} else if d.doubt == noDoubt || d.doubt == replaced {
 		d.stand.see(at)
 	}
 	switch {
@@ -193,10 +193,8 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 	if alone := &d.identity.alone; !slow && d.fliesAlone(now) {
 		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
 	}
-	// A stranger that flies is reported, since only reports move a hazard, and it may be the drone with a new battery.
-	flies := d.fliesAlone(now) || (!slow && (d.saysArmed || d.saysFlying(now)))
 	switch {
-	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow) && !flies:
+	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow, now) && !d.strangerFlies(slow, now):
 		return replaced
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
@@ -211,6 +209,12 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return twoDrones
 	}
 	return noDoubt
+}
+
+// strangerFlies reports whether a stranger has itself shown that it flies. It is then reported,
+// since only reports move a hazard, and it may be the drone with a new battery.
+func (d *drone) strangerFlies(slow bool, now time.Time) bool {
+	return d.armedAt.After(d.identity.strangerAt) && (d.fliesAlone(now) || d.stand.left || !slow && d.saysFlying(now))
 }
 
 // take moves the drone to a position that is beyond doubt.

@@ -77,10 +77,10 @@ func isOver(flight *client.Flight, now time.Time) bool {
 	return flight.State == client.StateEnded || (flight.State == client.StateCancelled && now.After(endOf(flight.Volumes)))
 }
 
-// mayHaveExpired reports whether a flight may have lately ended only because its plan ran out. Its drone may be late at a stop.
+// mayHaveExpired reports whether a flight is closed, and its plan has lately run out. Its drone may be late at a stop.
 func mayHaveExpired(flight *client.Flight, now time.Time) bool {
 	since := now.Sub(endOf(flight.Volumes))
-	return flight.State == client.StateEnded && since > -maxLead && since < trailLife
+	return isOver(flight, now) && since > -maxLead && since < trailLife
 }
 
 // follow reads the flight, ends it after its last landing, and reports whether nothing is left to do.

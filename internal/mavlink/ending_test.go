@@ -125,9 +125,9 @@ func TestACancelledFlightIsEscortedPastAStop(t *testing.T) {
 		require.Contains(r, r.texts, "Airpact: flight is cancelled, no clearance")
 		require.Equal(r, client.StatusAirborne, r.last().Status)
 		r.land()
-		r.stay(800)
+		r.stay(800 + int(trailLife.Seconds()))
 		require.Zero(r, r.ends)
-		require.True(r, r.finished, "its plan is over")
+		require.True(r, r.finished, "its plan and its trail are over")
 	})
 }
 
@@ -178,17 +178,19 @@ func TestALandingThatThePlanRulesOutIsNotCounted(t *testing.T) {
 }
 
 func TestADroneThatTakesOffAfterItsFlightHasExpiredIsReported(t *testing.T) {
-	simulate(t, func(r *rig) {
-		r.flight.Volumes = []client.Volume{over(0, 0, 80), over(100, 0, 90)}
-		r.run(Bridge{Landings: 2})
-		r.trip(10, 0)
-		r.flight.State = client.StateEnded
-		r.sleep(2 * time.Minute)
-		r.takeOff()
-		require.Equal(r, client.StatusAirborne, r.last().Status)
-		require.Contains(r, r.texts, "Airpact: flight has ended, no clearance")
-		r.land()
-		r.stay(480)
-		require.True(r, r.finished)
-	})
+	for state, warning := range map[string]string{client.StateEnded: "has ended", client.StateCancelled: "is cancelled"} {
+		simulate(t, func(r *rig) {
+			r.flight.Volumes = []client.Volume{over(0, 0, 80), over(100, 0, 90)}
+			r.run(Bridge{Landings: 2})
+			r.trip(10, 0)
+			r.flight.State = state
+			r.sleep(2 * time.Minute)
+			r.takeOff()
+			require.Equal(r, client.StatusAirborne, r.last().Status)
+			require.Contains(r, r.texts, "Airpact: flight "+warning+", no clearance")
+			r.land()
+			r.stay(480)
+			require.True(r, r.finished)
+		})
+	}
 }

@@ -30,7 +30,8 @@ type identity struct {
 	takenAt time.Time
 	climbMS float64
 	// stranger is the boot time of the latest autopilot that first showed itself away from where the drone was lost.
-	stranger time.Time
+	// strangerAt is when it did. Words that were heard before then may be the lost drone's.
+	stranger, strangerAt time.Time
 	// mayBeSwapped is whether a stranger or a twin may have been reported. The drone that was lost may then be in the air still.
 	mayBeSwapped bool
 	// leapedTo is where a position last came from that the flight's drone could not have reached.
@@ -94,14 +95,14 @@ func (i *identity) followsClock(c *clock, date, booted, now time.Time) bool {
 //
 // A spare on its pad looks like the drone with a new battery, and may go on to fly the same route.
 // So an autopilot is surely the drone's only if its very first position takes up where the drone left off.
-func (i *identity) isStranger(booted time.Time, at client.Position, slow bool) bool {
+func (i *identity) isStranger(booted time.Time, at client.Position, slow bool, now time.Time) bool {
 	if sameBoot(booted, i.flew) {
 		return false
 	}
 	flownM := *i.last.SpeedMS * min(at.Time.Sub(i.last.Time), maxAge).Seconds()
 	fliesOn := !slow && distanceM(at.Point, i.last.Point) <= samePlaceM+flownM
-	if !fliesOn && !isStill(i.last, at) {
-		i.stranger = booted
+	if !fliesOn && !isStill(i.last, at) && !sameBoot(booted, i.stranger) {
+		i.stranger, i.strangerAt = booted, now
 	}
 	return sameBoot(booted, i.stranger)
 }

@@ -183,3 +183,32 @@ func TestATwinThatFlewBesideTheDroneNeverEndsItsFlight(t *testing.T) {
 		require.Zero(r, r.ends)
 	})
 }
+
+func TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone(t *testing.T) {
+	for name, onThePad := range map[string]func(*rig){
+		"heard before its first heartbeat": func(r *rig) {
+			r.alter = func(m message.Message) bool {
+				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
+			}
+			r.stay(1)
+			r.mend()
+		},
+		"armed with an unsteady height": func(r *rig) {
+			r.stay(2)
+			r.armed, r.alter = true, changing(func(m *common.MessageGlobalPositionInt) { m.Vz = 60 })
+			r.stay(2)
+			r.armed = false
+			r.mend()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.run(Bridge{})
+				r.loseAndSwap(17)
+				onThePad(r)
+				r.stay(20)
+				require.True(r, r.last().Time.Before(r.booted))
+			})
+		})
+	}
+}

@@ -104,8 +104,8 @@ func (p *Provider) withDeclared(e *index.Entry, volumes *geo.Plan) (*geo.Plan, e
 		}
 		for i := range hazard.DeclaredVolumes() {
 			old := hazard.Plan.Volume(i)
-			if old.End > p.index.Now() && geo.StaysWithin(hazard.Plan, i, e.Plan, index.HazardReachM) &&
-				!slices.ContainsFunc(all, func(v geo.Volume) bool { return reflect.DeepEqual(v, old) }) {
+			inReach := p.index.HasFlownAway(e.ID) || geo.StaysWithin(hazard.Plan, i, e.Plan, index.HazardReachM)
+			if old.End > p.index.Now() && inReach && !slices.ContainsFunc(all, func(v geo.Volume) bool { return reflect.DeepEqual(v, old) }) {
 				all = append(all, old)
 			}
 		}

@@ -172,6 +172,25 @@ func TestDeclaring(t *testing.T) {
 	})
 }
 
+func TestACustodiansVolumesJoinThoseOfADroneThatHasFlownAway(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Hour, 0.01))
+		for step := range 6 {
+			w.wait(15 * time.Second)
+			w.report(a, at(0.02+0.01*float64(step)))
+		}
+		ahead := func(lng float64) *geo.Plan { return w.plan(time.Since(w.start), 4*time.Minute, lng) }
+		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Contingent, ahead(0.085))))
+		require.NoError(w, errorOf(a.DeclareInCustody(w.ctx(), admin, f.Entry.ID, index.Contingent, ahead(0.07))))
+		declared := 0
+		for _, hazard := range a.Index.Hazards(f.Entry.ID) {
+			declared += hazard.DeclaredVolumes()
+		}
+		require.Equal(w, 2, declared)
+	})
+}
+
 func TestBadReports(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")

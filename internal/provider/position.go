@@ -79,8 +79,10 @@ type heardPosition struct {
 func (p *Provider) notePosition(id index.ID, at Position) {
 	s, latest := &p.positions, max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro())+index.MaxForesight
 	s.mu.Lock()
-	if was := s.reports[id]; at.Time >= was.Time || was.Time > latest {
+	if was := s.reports[id]; at.Time > was.Time || was.Time > latest {
 		s.reports[id] = heardPosition{at, time.Now()}
+	} else if at.Time == was.Time { // A repeat is no sign that the drone is still there.
+		s.reports[id] = heardPosition{at, was.came}
 	}
 	s.mu.Unlock()
 	p.inCustody.moved(id)

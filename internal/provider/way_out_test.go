@@ -15,7 +15,8 @@ func TestADroneUnderAHazardMayLandWhereItLastReported(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("bravo-1")
 		f := w.launch(a, w.plan(0, time.Hour, 0.01))
-		w.report(a, at(0.01))
+		first := at(0.01)
+		w.report(a, first)
 		w.launch(b, w.plan(0, time.Hour, 0.02))
 		w.report(b, at(0.013))
 
@@ -29,6 +30,8 @@ func TestADroneUnderAHazardMayLandWhereItLastReported(t *testing.T) {
 		w.refused(http.StatusConflict, a, operator, "f", landing(0.011))
 		w.wait(20 * time.Second)
 		w.refused(http.StatusConflict, a, operator, "f", landing(0.01)) // It may have left by now.
+		w.report(a, first)
+		w.refused(http.StatusConflict, a, operator, "f", landing(0.01)) // A repeat says nothing new.
 		w.report(a, at(0.01))
 		a.ForgetPositions()
 		w.refused(http.StatusServiceUnavailable, a, operator, "f", landing(0.01))

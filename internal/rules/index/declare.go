@@ -97,6 +97,12 @@ func (s *state) hasFlownAway(flight *Entry) bool {
 	return s.version() >= 5 && newest != nil && !flight.IsNear(newest.centre())
 }
 
+// HasFlownAway reports whether volumes may be declared for a flight beyond HazardReachM of its plan.
+func (x *Index) HasFlownAway(flight ID) bool {
+	e := x.Get(flight)
+	return e != nil && x.state.Load().hasFlownAway(e)
+}
+
 // staysNear gives the benefit of the doubt to a hazard that is near its flight's boxes, and too costly to place better.
 func (c *Stray) staysNear(flight *geo.Plan, legacy bool) bool {
 	m := geo.NewMeter(2 * baseWork)

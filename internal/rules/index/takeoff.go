@@ -39,7 +39,7 @@ func (e *Entry) standsOnItsPad(present int64) bool {
 	return isThere && e.landing.dated > min(present-LinkLife, takeOffEnds(e.Plan))
 }
 
-// closingPad returns the restrictions that are now over the pad of a waiting flight whose take-off is over.
+// closingPad returns the restrictions over the pad of a waiting flight whose take-off is over, at the time when it would leave.
 //
 // The past blocks nobody, so such a plan meets nothing at its pad. But its drone would take off there, late and inside the
 // restriction. The search is of one small volume at one instant, so it needs no meter.
@@ -52,7 +52,8 @@ func (s *state) closingPad(flight ID, p *geo.Plan, cut *sketch) []*Entry {
 	if !found || pad.End > now {
 		return nil
 	}
-	pad.Start, pad.End = now, max(now, s.shownPresent.Load())+1
+	begins, _ := p.Span() // It is ahead if a plan that has lost its pad is postponed.
+	pad.Start, pad.End = max(now, begins), max(now, begins, s.shownPresent.Load())+1
 	asked, err := geo.NewPlan([]geo.Volume{pad})
 	if err != nil {
 		return nil

@@ -244,6 +244,8 @@ func TestAPlanWithItsOwnPadTakesOffAtItsOwnTime(t *testing.T) {
 		"postponed in its climb":     {climb, volumes{later, onward(21 * minute)}, Done},
 		"postponed with a new floor": {climb, volumes{above(10, later), onward(21 * minute)}, Done},
 		"postponed and listed last":  {volumes{onward(second), pad(0, 90*second)}, volumes{onward(20 * minute), later}, Done},
+		"postponed as it was stored": {climb, volumes{above(100, later), onward(21 * minute)}, Done},
+		"postponed into the closure": {climb, volumes{above(100, pad(5*minute, 6*minute)), onward(6 * minute)}, Refused},
 		"shortened":                  {long, volumes{pad(0, 90*second), onward(80 * second)}, Refused},
 		"shortened as it was stored": {long, volumes{pad(minute, 90*second), onward(80 * second)}, Refused},
 		"shortened and listed last":  {listedLast, volumes{onward(minute), pad(minute, 90*second)}, Refused},

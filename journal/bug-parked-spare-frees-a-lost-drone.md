@@ -1,0 +1,13 @@
+# A parked spare was reported as a drone that was lost in the air
+
+**Found by.** Independent testing of 29291334, on real processes.
+
+**How it showed.** A drone was lost in the air and declared. A spare with its system id booted on the pad and never moved. It was reported, its `ground` withdrew the hazard, and a rival was cleared onto the lost drone.
+
+**Cause.** [The fix for a new battery](bug-spare-that-boots-is-taken-for-a-lost-drone.md) reports a stranger once it flies, and judged that loosely in two ways. If a position came before the spare's first heartbeat, the last word of `armed` was still the lost drone's. And an armed spare whose height wobbled by 0.4 m counted as moving, although it said that it was on the ground.
+
+**Fix.** A stranger must itself say that it is armed. One that says that it is on the ground must have left its spot, by the rule that any drone has.
+
+**Cost.** A drone with a new battery that is first heard in the air is reported one heartbeat later.
+
+**Test.** `mavlink.TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone`. Both of its cases fail without the fix.
