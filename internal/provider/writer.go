@@ -29,6 +29,12 @@ func (w Writer) Decide(ctx context.Context, class replica.Class, rare int64, bui
 	return w.p.decideRare(ctx, class, func() int64 { return rare }, build, again)
 }
 
+// Progress returns the last entry that this node knows to be committed, and the last that it has applied.
+func (w Writer) Progress() (committed, applied uint64) {
+	s := w.p.log.Status()
+	return s.Commit, s.Applied
+}
+
 // Announce proposes a command whose verdict nobody needs.
 func (w Writer) Announce(command index.Command) { w.p.announce(command) }
 

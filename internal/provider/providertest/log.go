@@ -70,6 +70,7 @@ type Log struct {
 	barriers     int
 	cut, lagging bool
 	deposed      bool
+	starved      bool
 	leads        bool
 	intercept    func(command []byte) Fate
 	held         []*entry
@@ -116,8 +117,10 @@ func (g *group) void(e *entry) bool {
 	return e.anchor != 0
 }
 
+func (l *Log) applies() bool { return !l.cut && !l.deposed && !l.starved }
+
 func (l *Log) catchUp() {
-	for ; !l.cut && !l.deposed && l.applied < len(l.group.entries); l.applied++ {
+	for ; l.applies() && l.applied < len(l.group.entries); l.applied++ {
 		e := l.group.entries[l.applied]
 		if result := l.machine.Apply(e.from.party, l.machine.Prepare(e.from.party, e.command)); e.from == l {
 			e.result <- result
@@ -141,6 +144,9 @@ func (l *Log) Lag(lagging bool) { l.change(func() { l.lagging = lagging }) }
 // Depose makes the node a leader that has not heard of its successor. It applies
 // nothing and its barriers fail, but its commands still reach the log.
 func (l *Log) Depose(deposed bool) { l.change(func() { l.deposed = deposed }) }
+
+// Starve makes the node one that learns what is committed, but has no time to apply it. Its barriers fail.
+func (l *Log) Starve(starved bool) { l.change(func() { l.starved = starved }) }
 
 // Lead makes the node a working leader, whether or not another is one.
 func (l *Log) Lead(leads bool) { l.change(func() { l.leads = leads }) }
@@ -218,7 +224,7 @@ func (l *Log) Barrier(ctx context.Context) error {
 func (l *Log) prove() error {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	if l.barriers++; l.cut || l.deposed {
+	if l.barriers++; !l.applies() {
 		return replica.ErrNoMajority
 	}
 	l.catchUp()
@@ -276,7 +282,12 @@ func (l *Log) Available() error {
 func (l *Log) Status() replica.Status {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	return replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed || l.leads)}
+	s := replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed || l.leads)}
+	s.Commit, s.Applied = uint64(l.applied), uint64(l.applied)
+	if l.starved {
+		s.Commit = uint64(len(l.group.entries))
+	}
+	return s
 }
 
 // network delivers at once, between nodes that are not cut off.

@@ -26,6 +26,7 @@ type Pool interface {
 	Remove(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error)
 	Decide(ctx context.Context, class replica.Class, rare int64, build func(uint64, *index.Verdict) (index.Command, error),
 		again func(*index.Verdict) bool) (*index.Verdict, error)
+	Progress() (committed, applied uint64)
 	Announce(command index.Command)
 	Fence(ctx context.Context, id index.ID) error
 

@@ -37,6 +37,8 @@ const (
 	stagesAtOnce = 64
 	// stepWait bounds each wait for the pool, so that a node which is cut off answers as soon as for any other request.
 	stepWait = 4 * time.Second
+	// starvedRests is the longest that an import waits for its node to apply its switch, in the rests that the switch earns.
+	starvedRests = 10
 )
 
 var (
@@ -254,11 +256,16 @@ func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference
 }
 
 // awaitSwitch returns the verdict of a switch that lands after the log has given up waiting for it, or nil.
-// A busy machine can take that long only to apply a large one.
+// A busy machine can take that long only to apply a large one. So the wait is one rest, counted
+// from when the node has applied all that was committed as the log gave up.
 func (m *Import) awaitSwitch(ctx context.Context, command *index.Switch) *index.Verdict {
-	ctx, cancel := context.WithTimeout(ctx, command.Rest())
+	ctx, cancel := context.WithTimeout(ctx, starvedRests*command.Rest())
 	defer cancel()
-	for ; ctx.Err() == nil; attempts.Pause(ctx, attempts.RetryPause) {
+	committed, _ := m.pool.Progress()
+	for since := time.Now(); ctx.Err() == nil && time.Since(since) < command.Rest(); attempts.Pause(ctx, attempts.RetryPause) {
+		if _, applied := m.pool.Progress(); applied < committed {
+			since = time.Now()
+		}
 		if v, _ := m.index.Recall(m.proposer.Provider, command.Call, command.Basis); v != nil && m.logs.Fresh(ctx) == nil {
 			return v
 		}

@@ -2,6 +2,7 @@ package restrictions_test
 
 import (
 	"context"
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
@@ -30,14 +31,51 @@ func TestAnAdmissionOverSlowLinksGetsAVerdict(t *testing.T) {
 	})
 }
 
+// largeEdition earns a rest of 400 ms.
+func largeEdition() edition {
+	large := edition{}
+	for i := range 2000 {
+		large[strconv.Itoa(i)] = float64(i) / 500
+	}
+	return large
+}
+
 func TestALargeEditionHasTimeForItsSwitch(t *testing.T) {
 	inPool(t, options{}, func(w world) {
-		large := edition{}
-		for i := range 2000 {
-			large[strconv.Itoa(i)] = float64(i) / 500
-		}
+		large := largeEdition()
 		before[*index.Switch](w, providertest.Hold, func() { time.AfterFunc(4200*time.Millisecond, w.near.IndexLog.Release) })
 		_, err := send(w.ctx(), w.near, w.file(large), nil)
 		require.NoError(w, err)
 	})
+}
+
+func TestAnImportWaitsForANodeThatIsStillApplyingItsSwitch(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		before[*index.Switch](w, providertest.Deliver, func() {
+			w.near.IndexLog.Starve(true)
+			time.AfterFunc(7*time.Second, func() { w.near.IndexLog.Starve(false) })
+		})
+		_, err := send(w.ctx(), w.near, w.file(largeEdition()), nil)
+		require.NoError(w, err)
+	})
+}
+
+func TestAnImportGivesUpOnASwitchThatIsNeverApplied(t *testing.T) {
+	for name, c := range map[string]struct {
+		fate   providertest.Fate
+		within time.Duration
+	}{"it is committed": {providertest.Deliver, 9 * time.Second}, "it is lost": {providertest.Hold, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, options{}, func(w world) {
+				var sent time.Time
+				before[*index.Switch](w, c.fate, func() {
+					w.near.IndexLog.Starve(c.fate == providertest.Deliver)
+					sent = time.Now()
+				})
+				_, err := send(w.ctx(), w.near, w.file(largeEdition()), nil)
+				w.fails(http.StatusGatewayTimeout, err)
+				require.Less(w, time.Since(sent), c.within)
+			})
+		})
+	}
 }
