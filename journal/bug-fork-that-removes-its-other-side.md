@@ -14,8 +14,27 @@
 | Demand a checkpoint that a majority of the earlier seats signed | The branches grow apart, so a node soon cannot tell whether the entry is in its own log |
 | Rejoin with no administrator | Two seats would drop their logs at once beside a liar, which is beyond the budget. In the test's first form, the liar also fed them its old branch again |
 
-**What remains.** In a pool of three the other side has one honest provider, whose word is just what a removed liar would say: `TestKnownIssueAForkOfThreeThatRemovesItsOtherSideNeverEnds`. Two sides that have removed each other accept no connection from each other. A node that joined after the removal, or that applied it under an earlier release, does not know the removed nodes' keys, and asks only the providers that stay.
+**A pool of three.** There the other side has one honest provider, so the first fix never stopped anything. Take two runs, in which A and L have removed B and forfeited.
 
-**Cost.** Any two providers, removed or not, can stop a pool that has forfeited, until each administrator dismisses their word. Each of its nodes dials one node of each provider every 3 s. Earlier releases drop those connections, so there is no gate.
+1. L lies, and clears flights with B too. B tells A so.
+2. L is honest, and B lies. B tells A the same.
 
-**Test.** `e2e.TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin` and `node.TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited`. The simulation has no part for package `node`, so its test of five providers became the one of three.
+B's answer is a bare list, so A must stop in both or in neither. It now stops in both: if the pool had three providers, the removed one's word is enough. The second run then costs a wait for two administrators, where the first cleared one sky twice for good. A provider that stays is still not believed alone.
+
+B could prove its word, with a checkpoint that L has signed over a log that holds a number which A has just drawn. An honest L signs none, and a bare majority stops serving after 5 s without a checkpoint. That needs a new command and message, and was not built.
+
+**Two sides that remove each other: a fix that works, and is left to land.** Neither side accepts a connection from the other. We let a node that has forfeited accept the removed nodes' keys, for this one question, in about 20 lines of `replica/mesh` and 10 of `node`. On real processes, with the liar still serving both sides for 20 s after the cut had healed:
+
+| Pool | Removal | Before, one run | With both rules, two runs |
+|---|---|---|---|
+| 3 | By one side | Both sides go on | That side stops within 1.3 s |
+| 3 | By each | Both sides go on | Both stop within 1.3 s |
+| 5 | By each | Both sides go on | Both stop within 1.3 s |
+
+The tests of removals on real processes passed, as did `mesh.TestRemovedPeerIsCutOff`. It was left out only for risk: it changes whom the mesh lets in, too near a release for fault runs. The manual would also have to say how to choose between two sides that have both stopped.
+
+**What remains.** That case is `TestKnownIssueTwoSidesOfAForkThatRemoveEachOtherNeverStop`. A node that joined after the removal, or that applied it under an earlier release, does not know the removed nodes' keys, and asks only the providers that stay.
+
+**Cost.** Any two providers, removed or not, can stop a pool that has forfeited, until each administrator dismisses their word. So can the one that was removed from three: `TestKnownIssueALiarThatWasRemovedFromThreeStopsTheOtherTwo`. Each node that has forfeited dials one node of each provider every 3 s. Earlier releases drop those connections, so there is no gate.
+
+**Test.** `e2e.TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin`, `e2e.TestTheSideOfAForkOfThreeThatRemovesTheOtherStopsAndCanRejoin`, `node.TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited` and `node.TestTheWordOfTheOneRemovedFromThreeStopsANodeThatHasForfeited`. The simulation has no part for package `node`, so its test of this bug could never have seen a fix, and those on real processes replace it.

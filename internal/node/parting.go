@@ -8,6 +8,9 @@ package node
 // So a node that has forfeited goes on asking every provider, removed or not, whom its pool lists. Each answers
 // only from a log that it has just proved fresh. If this node's log is fresh afterwards, and its charter has lacked one
 // of those providers throughout, there are two pools. It then stops for good, on the word of two providers, since one may lie.
+//
+// If the pool had three providers, the other side is the liar and the one that was removed. So that one's word alone
+// is enough. A removed liar can say the same, but a stop that an administrator ends is better than one sky cleared twice.
 
 import (
 	"cmp"
@@ -48,7 +51,7 @@ type parting struct {
 }
 
 func errParted(by []string) error {
-	return fmt.Errorf("%s go on clearing flights with a provider that this node has seen removed, so it must not run again: "+
+	return fmt.Errorf("by the word of %s, others go on clearing flights with a provider that this node has seen removed, so it must not run again: "+
 		"see 'A fork that removes its other side' in docs/trust.md", strings.Join(by, " and "))
 }
 
@@ -115,7 +118,8 @@ func (p *parting) witnesses(ctx context.Context) []string {
 	if err != nil {
 		return nil
 	}
-	removed := slices.DeleteFunc(slices.Clone(cmp.Or(removal.Before, own).Providers), func(was charter.Provider) bool { return own.Provider(was.ID) != nil })
+	before := cmp.Or(removal.Before, own)
+	removed := slices.DeleteFunc(slices.Clone(before.Providers), func(was charter.Provider) bool { return own.Provider(was.ID) != nil })
 	asked := slices.Concat(own.Providers, removed)
 	by := make([]string, len(asked))
 	var asking sync.WaitGroup
@@ -127,7 +131,9 @@ func (p *parting) witnesses(ctx context.Context) []string {
 		})
 	}
 	asking.Wait()
-	if by = slices.DeleteFunc(by, func(id string) bool { return id == "" }); len(by) < 2 {
+	by = slices.DeleteFunc(by, func(id string) bool { return id == "" })
+	onlyWitness := len(before.Providers) == 3 && len(by) == 1 && own.Provider(by[0]) == nil
+	if len(by) < 2 && !onlyWitness {
 		return nil
 	}
 	if now, err := p.fresh(ctx); err != nil || now.Amendments != own.Amendments { // The stranger may just have been admitted.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -63,6 +64,38 @@ func TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited(t *testing.
 			synctest.Test(t, func(t *testing.T) { require.Equal(t, c.want, p.witnesses(t.Context())) })
 		})
 	}
+}
+
+// witnessesOfThree returns whose word stops a node of a and b, which have removed c. One provider says that its pool lists all three.
+func witnessesOfThree(t *testing.T, own *charter.Charter, elsewhere string, dismissed ...string) (by []string) {
+	before, note := charterOf(0, "a b c"), &removalNote{}
+	note.known.Store(&removal{Before: before, ForfeitedAt: 9})
+	p := &parting{removal: note, dismissed: dismissed, fresh: func(context.Context) (*charter.Charter, error) { return own, nil }}
+	p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+		theirs := own
+		if to.Provider == elsewhere {
+			theirs = before
+		}
+		near, far := net.Pipe()
+		go (&parting{fresh: func(context.Context) (*charter.Charter, error) { return theirs, nil }}).answer(ctx, far)
+		return near, nil
+	}
+	synctest.Test(t, func(t *testing.T) { by = p.witnesses(t.Context()) })
+	return by
+}
+
+func TestTheWordOfTheOneRemovedFromThreeStopsANodeThatHasForfeited(t *testing.T) {
+	for _, own := range []*charter.Charter{charterOf(1, "a b"), charterOf(3, "a b f g")} {
+		require.Equal(t, []string{"c"}, witnessesOfThree(t, own, "c"))
+		require.Nil(t, witnessesOfThree(t, own, "c", "c"), "it is dismissed")
+		require.Nil(t, witnessesOfThree(t, own, "b"), "it stays")
+		require.Nil(t, witnessesOfThree(t, own, ""), "the removed one has followed its removal")
+	}
+}
+
+// The honest provider on the other side of a fork says the same, and then the pool must not run.
+func TestKnownIssueALiarThatWasRemovedFromThreeStopsTheOtherTwo(t *testing.T) {
+	known.Issue(t, witnessesOfThree(t, charterOf(1, "a b"), "c") == nil, "one removed provider's word has stopped the node")
 }
 
 func TestAForfeitIsKeptUntilTheLogIsCertifiedThatFar(t *testing.T) {

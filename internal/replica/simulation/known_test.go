@@ -127,22 +127,6 @@ func TestKnownIssueALiarAndLostFoldersEndTheForfeitOfAPoolOfTwo(t *testing.T) {
 	known.Issue(t, keepsForfeitBesideALiar(t, true), "the honest provider calls its answers certified again")
 }
 
-// Package node stops the side that has forfeited on the word of two providers. Here only one honest provider is on the other.
-func TestKnownIssueAForkOfThreeThatRemovesItsOtherSideNeverEnds(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
-	rest := w.followers()
-	x := newTwins(w, w.leader().party, 2)
-	first, second := slices.Concat(x.copies[0], rest[:1]), slices.Concat(x.copies[1], rest[1:])
-	x.groups(first, second)
-	w.startAll()
-	w.run(3 * time.Second)
-	w.removeAll(rest[0], rest[1])
-	x.groups(first, second, rest)
-	w.run(10 * time.Second)
-	one, other := w.fileOneSky(rest[0]), w.fileOneSky(rest[1])
-	known.Issue(t, one == nil || other == nil, "%s and %s reach each other, and were both cleared into one sky", rest[0].name, rest[1].name)
-}
-
 // The removed seat refuses to start. The others could commit its removal, but would forfeit the tier, and it may only be slow.
 func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})

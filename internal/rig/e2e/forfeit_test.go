@@ -87,35 +87,55 @@ func TestARemovalJustAfterAnotherProviderHasDiedIsRefused(t *testing.T) {
 	file(t, c, 1)
 }
 
-func TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin(t *testing.T) {
-	effort.NeedsFull(t)
-	t.Parallel()
-	f := startForkable(t)
-	liar, honest, _ := f.fork()
-	removers, removed := honest[:2], honest[2:]
-	awaitAssurance(t, client.Majority, honest...)
-	var dirs []string
-	for _, n := range []*pool.Node{removers[0], removers[1], liar} {
+// removal returns the command by which one side of a fork, with the liar, removes the other.
+func (f forkable) removal(liar *pool.Node, removers, removed []*pool.Node) []string {
+	var dirs, changes []string
+	for _, n := range append(slices.Clone(removers), liar) {
 		dirs = append(dirs, filepath.Join(f.Dir, n.Provider))
 	}
-	removal := signedAmendment(t, dirs, "--remove", removed[0].Provider, "--remove", removed[1].Provider)
-	airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", removal)
-	for _, n := range removers {
+	for _, n := range removed {
+		changes = append(changes, "--remove", n.Provider)
+	}
+	return []string{"charter", "apply", "--dir", dirs[0], "--forfeit", signedAmendment(f.t, dirs, changes...)}
+}
+
+// awaitForfeit waits until one side of a fork has only its own seats and the liar's.
+func awaitForfeit(t *testing.T, side []*pool.Node) {
+	for _, n := range side {
 		awaitStatus(t, nodeClient(t, n), "it forfeits", func(s *client.Status) bool {
-			return len(s.Index.Peers) == 3 && strings.Contains(s.Index.Waiting, "a successor")
+			return len(s.Index.Peers) == len(side)+1 && strings.Contains(s.Index.Waiting, "a successor")
 		})
 	}
-	lost := file(t, nodeClient(t, removers[0]), 1)
-	file(t, nodeClient(t, removed[0]), 1)
+}
 
-	// The honest providers reach each other again, and the liar goes on serving both sides.
-	withCopy := map[string]bool{copied: true, removed[0].Name: true, removed[1].Name: true}
+// joinHonest has the honest providers reach each other again, while the liar goes on serving both sides.
+func (f forkable) joinHonest(liar *pool.Node, honest []*pool.Node) {
+	withCopy := sideOfCopy(honest)
 	f.links.SetAll(func(from, to string) link.Condition {
 		if withCopy[from] && to == liar.Name {
 			return link.Condition{Divert: copied}
 		}
 		return link.Condition{Cut: (from == copied || from == liar.Name) && withCopy[from] != withCopy[to]}
 	})
+}
+
+func TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin(t *testing.T) { partAndRejoin(t, 5) }
+
+func TestTheSideOfAForkOfThreeThatRemovesTheOtherStopsAndCanRejoin(t *testing.T) { partAndRejoin(t, 3) }
+
+func partAndRejoin(t *testing.T, providers int) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	f := startForkableOf(t, providers)
+	liar, honest, _ := f.fork()
+	removers, removed := honest[:providers/2], honest[providers/2:]
+	awaitAssurance(t, client.Majority, honest...)
+	airpact(t, f.removal(liar, removers, removed)...)
+	awaitForfeit(t, removers)
+	lost := file(t, nodeClient(t, removers[0]), 1)
+	file(t, nodeClient(t, removed[0]), 1)
+
+	f.joinHonest(liar, honest)
 	for _, n := range removers {
 		eventually(t, n.Name+" stops", func() error {
 			if n.Running() {

@@ -108,15 +108,17 @@ func TestThreeProvidersClearFlightsAndSaySo(t *testing.T) {
 	require.Empty(t, now.Flags)
 }
 
-// forkable is a pool of five single nodes whose links can be cut and diverted.
+// forkable is a pool of single nodes whose links can be cut and diverted.
 type forkable struct {
 	*pool.Pool
 	t     *testing.T
 	links *link.Network
 }
 
-func startForkable(t *testing.T) forkable {
-	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
+func startForkable(t *testing.T) forkable { return startForkableOf(t, 5) }
+
+func startForkableOf(t *testing.T, providers int) forkable {
+	f := forkable{newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:providers]}), t, link.New()}
 	t.Cleanup(f.links.Close)
 	for _, n := range f.Nodes {
 		f.route(n, n.Name)
@@ -139,7 +141,7 @@ func (f forkable) route(n *pool.Node, name string) {
 // copied names a live copy among the links.
 const copied = "the copy"
 
-// fork leaves the leader with two rivals, and shows a live copy of it to the other two.
+// fork leaves the leader with the first half of its rivals, and shows a live copy of it to the rest.
 func (f forkable) fork() (liar *pool.Node, honest []*pool.Node, heal func()) {
 	liar = f.Leader(patient(f.t))
 	require.NotNil(f.t, liar)
@@ -151,7 +153,7 @@ func (f forkable) fork() (liar *pool.Node, honest []*pool.Node, heal func()) {
 	f.t.Cleanup(func() { twin.Kill(); require.NoError(f.t, node.RemoveMarks(twin.Dir)) })
 	f.route(twin, copied)
 	f.links.Add(copied, twin.PeerAddr)
-	withCopy := map[string]bool{copied: true, honest[2].Name: true, honest[3].Name: true}
+	withCopy := sideOfCopy(honest)
 	f.links.SetAll(func(from, to string) link.Condition {
 		condition := link.Condition{Cut: withCopy[from] != withCopy[to]}
 		if withCopy[from] && to == liar.Name {
@@ -165,6 +167,15 @@ func (f forkable) fork() (liar *pool.Node, honest []*pool.Node, heal func()) {
 		twin.Kill()
 		f.links.SetAll(func(_, _ string) link.Condition { return link.Condition{} })
 	}
+}
+
+// sideOfCopy names those that fork puts with the copy.
+func sideOfCopy(honest []*pool.Node) map[string]bool {
+	side := map[string]bool{copied: true}
+	for _, n := range honest[len(honest)/2:] {
+		side[n.Name] = true
+	}
+	return side
 }
 
 // side is an operator on one side of a fork.
