@@ -31,7 +31,7 @@ B could prove its word, with a checkpoint that L has signed over a log that hold
 | 3 | By each | Both sides go on | Both stop within 1.3 s |
 | 5 | By each | Both sides go on | Both stop within 1.3 s |
 
-The tests of removals on real processes passed, as did `mesh.TestRemovedPeerIsCutOff`. It was left out only for risk: it changes whom the mesh lets in, too near a release for fault runs. The manual would also have to say how to choose between two sides that have both stopped.
+Four tests of removals on real processes passed, as did `mesh.TestRemovedPeerIsCutOff`. It was left out only for risk: it changes whom the mesh lets in, too near a release for fault runs. The manual would also have to say how to choose between two sides that have both stopped.
 
 **What remains.** That case is `TestKnownIssueTwoSidesOfAForkThatRemoveEachOtherNeverStop`. A node that joined after the removal, or that applied it under an earlier release, does not know the removed nodes' keys, and asks only the providers that stay.
 

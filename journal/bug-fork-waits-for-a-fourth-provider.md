@@ -6,6 +6,17 @@
 
 **Cause.** The pair go back to their snapshots on a leader's word. If those are of their own branch, they would have to give up their whole disks, which takes the word of two rivals.
 
-**Why it is left.** The lone seat may itself be the liar, with two honest providers down. Two seats would then have emptied their disks for it, beyond the budget that `certified` rests on. The cure is to keep the last certified snapshot, and all the log since. That grows without limit on a bare majority, and was not built. A fourth provider's return ends the wait.
+**An attempt.** We let a seat that is already at its snapshot give up its disk on the word of a later term's leader alone. That is one more case in `giveWay`. The test then passed, and so did `AForkAndAPowerCutLeaveALeaderThatNobodyCanFollow` and every other test of the simulation.
+
+But the pair cannot tell that leader from a liar, with two honest providers down. So we stopped the lone seat once the pair had emptied their disks for it, or after 15 s, and brought the other two providers back. On six seeds:
+
+| | Before | With the rule |
+|---|---|---|
+| Both of the pair gave up their disks | 0 | 4 |
+| The four that ran then cleared flights within 30 s | 6 | 2 |
+
+So one provider's word emptied two rivals' disks, which is beyond the budget that `certified` rests on, and its silence then stopped the other four. That is worse than the wait, and was withdrawn. No test of the simulation had caught it, so a next attempt should begin with this run.
+
+**A fix left to try.** Keep the last certified snapshot, and all the log since, so that going back loses nothing. That grows without limit on a bare majority, and changes what is stored. It was not built. A fourth provider's return ends the wait.
 
 **Test.** `TestKnownIssueAForkWhoseLiarFallsSilentWaitsForAFourthProvider`.

@@ -27,8 +27,12 @@ But an import is then no longer all or nothing. With the steps made small enough
 
 That was not built. Each zone is also a change with a cursor, a hash and an event, which must all come at the flip, so the step would shrink and still grow with the edition. Making only the commands in the edition's sky wait gains nothing for a nation's file, which covers every provider.
 
-**A 504 for a sound import.** The script that shows the stall once got 504 for an import. With the whole pool on one core it did so in three runs of three, after about 20 s. An import waited 4 s for its switch, and the log gives up on any command after 5 s, however long it takes to apply. A longer deadline alone therefore changed nothing. An import now goes on looking for its verdict for as long as the rest that the switch earns, which is 10 s for 50,000 zones. On one core of a busy machine, one run of four then found its verdict late. The other three took about two minutes each and still got 504, which was not traced further. A repeat learns the outcome.
+**A 504 for a sound import.** The script that shows the stall once got 504 for an import. With the whole pool on one core it did so in three runs of three, after about 20 s. An import waited 4 s for its switch, and the log gives up on any command after 5 s, however long it takes to apply. A longer deadline alone therefore changed nothing. An import now goes on looking for its verdict for as long as the rest that the switch earns, which is 10 s for 50,000 zones. On one core of a busy machine, one run of four then found its verdict late. The other three took about two minutes each and still got 504.
+
+A trace of the node's status, once a second, showed why. The switch was committed at once, and the node's `applied` then stood still: for 8 s at the first edition, and for 28 s at the second, with its 100,000 changes. Five nodes were applying it on one core. The import gave up after 24 s, which is 4 s and a rest. The rest of the two minutes was staging. So the 504 was true, but the node knew that it had a backlog, and only guessed how long that would take.
+
+The rest now counts from when the node has applied all that was committed as the log gave up, for at most ten rests in all. A node with no backlog, as when it is cut off, answers as soon as before. On one core, three runs of three then got 200 for both editions, although the second switch took 24 to 28 s. The price is that a starved node holds a large import, and those behind it, for longer before a 504. The stall itself is unchanged.
 
 That script's second edition now gets 428, since it lifts zones and [names no edition](naming-an-edition.md). A copy that sends `If-Match` shows the stall: 1.76 s, against 0.03 s before the import.
 
-**Test.** `restrictions.TestALargeEditionHasTimeForItsSwitch` and `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.
+**Test.** `restrictions.TestALargeEditionHasTimeForItsSwitch`, `restrictions.TestAnImportWaitsForANodeThatIsStillApplyingItsSwitch`, `restrictions.TestAnImportGivesUpOnASwitchThatIsNeverApplied` and `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.

@@ -34,6 +34,19 @@ Any delay only moves the boundary. The three minutes stay, since the second outa
 
 The fourth was also built, since it needs the least likely copies. On real processes, the four resumed. In the simulation of the second run, they cleared the lost flight's sky again, as `certified`. It was withdrawn, and `TestFourWithTheDisksOfOnePowerCutWaitForAFifthThatClearedAFlightSince` keeps that run.
 
+## With a liar
+
+Let E be a liar that falls silent at the power cut. That is the first run without its twenty seconds, and the four have the same disks as in the second without them, where E is honest. So no rule lets them resume. A liar that has kept a dead rival's seat from being vacated can fall silent too, which leaves only three. So no rule for vacancies gets the pool past a liar either.
+
+The likeliest fix for each was built all the same, and run against the whole simulation.
+
+| Rule | Known issues that no longer show | What it broke |
+|---|---|---|
+| In a pool of five, a recovery goes on without any one provider, seated or not | Both of the liar's | In the second run, the four cleared the lost flight's sky again, as `certified`. Eleven other tests failed, among them `TestAbsentSeatSchedules` and `TestARecoveryWaitsForTheOnlySeatThatHasTheLastAnswers` |
+| Three signatures vacate a seat | `ALiarKeepsASilentRivalsSeatFromBeingVacated` | Three providers that could not hear E unseated it, while the fourth heard it. The links healed and two of the three crashed. The three that ran then cleared nothing, where they do now. Of the other tests, only `TestThreeProvidersWordDoesNotVacateASeat` failed |
+
+The first loses a flight. The second stops three sound providers with no liar and no reboot, and leaves the liar its other way to stop the pool. Both were withdrawn.
+
 ## The cases
 
 Each test's name follows `TestKnownIssue`.

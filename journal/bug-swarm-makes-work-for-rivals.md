@@ -13,7 +13,16 @@ Every filing was cleared. How much of that wait would remain with a machine for 
 
 **Cause.** Each report moves a hazard, and every node searches under that for its own flights. The search passes every other drone and hazard, so the work grows with the square of the swarm. A rival's node took 0.56 of a core, of which those searches were 61%: 33% for the tracker, and 28% for timelines. Applying the log was 18%. The searches run outside the ordered step, on three goroutines, so they delay filings by taking processors.
 
-**What would fix it.** None of these was built.
+**An attempt.** We turned the tracker's search round. A provider with at most 256 live flights compared each moved hazard with the box and times of each of its own, and searched nothing.
+
+| A stray's cost to a rival with one flight, in counted work | Among 10 | Among 300 |
+|---|---|---|
+| Before | 20 µs | 322 µs |
+| With the rule | 21 µs | 21 µs for each of the 62 changes that its queue still held |
+
+The test passed once it was given two more turns to empty that queue. But the cheap comparisons no longer made the tracker skip a swarm's queue, so a rival's stray waited behind it. `TestAStrayIsToldInAFewTurnsWhoeverElseHasASwarm` failed, with three turns where two are allowed. It also did nothing for a provider with more flights, for timelines, or for the swarm's own provider. It was withdrawn, since a flag that comes later is worse than a filing that does.
+
+**Fixes left to try.** None of these was built.
 
 | Option | Why not yet |
 |---|---|
