@@ -223,6 +223,11 @@ func (c *Client) FlightsPage(ctx context.Context, page string) (*FlightList, err
 	return call[FlightList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/flights", page)})
 }
 
+// LiveFlights yields the caller's flights that have not closed. An error ends the sequence.
+func (c *Client) LiveFlights(ctx context.Context) iter.Seq2[Flight, error] {
+	return pages(ctx, c, "/v1/flights?live=true", flightsOf)
+}
+
 // UnnamedError ends a list of flights that may lack some. It has FlightList.Unnamed.
 type UnnamedError struct{ Reservations []string }
 

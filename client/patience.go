@@ -43,9 +43,10 @@ type arriving struct {
 }
 
 func (a *arriving) Read(into []byte) (int, error) {
-	n, err := a.ReadCloser.Read(into)
-	if a.sinceStep += n; a.sinceStep >= stepBytes {
-		a.sinceStep %= stepBytes
+	// A read of a chunked body returns only once it has filled its buffer, however long that takes.
+	n, err := a.ReadCloser.Read(into[:min(len(into), stepBytes-a.sinceStep)])
+	if a.sinceStep += n; a.sinceStep == stepBytes {
+		a.sinceStep = 0
 		a.onStep()
 	}
 	return n, err

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -29,7 +30,18 @@ func (l thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		send.CloseWithError(err)
 	}()
-	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+	return &http.Response{StatusCode: http.StatusOK, Body: filling{body}}, nil
+}
+
+// filling reads as a large HTTP chunk does: it returns only once it has filled its buffer.
+type filling struct{ io.ReadCloser }
+
+func (f filling) Read(into []byte) (int, error) {
+	n, err := io.ReadFull(f.ReadCloser, into)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = io.EOF
+	}
+	return n, err
 }
 
 func TestAFullPageArrivesOverAThinLinkButATrickleIsLeft(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
@@ -21,6 +22,8 @@ import (
 // Provider is what a Bridge needs of a *client.Client.
 type Provider interface {
 	Flight(ctx context.Context, id string) (*client.Flight, error)
+	LiveFlights(ctx context.Context) iter.Seq2[client.Flight, error]
+	Position(ctx context.Context, id string) (*client.Position, error)
 	ReportPosition(ctx context.Context, id string, at client.Position) (*client.PositionResult, error)
 	Declare(ctx context.Context, id string, word client.Declaration) (*client.Flight, error)
 	EndVersion(ctx context.Context, id, token string) (*client.Flight, error)
@@ -58,7 +61,7 @@ func (b Bridge) Run(ctx context.Context) error {
 		flight, err := b.Provider.Flight(ctx, id)
 		if err != nil {
 			return fmt.Errorf("flight %s: %w", id, err)
-		} else if flight.State == client.StateEnded || flight.State == client.StateCancelled {
+		} else if isClosed(flight) {
 			return fmt.Errorf("flight %s is %s", id, flight.State)
 		}
 		escorts[system] = &escort{

@@ -97,20 +97,37 @@ func (e *escort) follow(ctx context.Context) (over bool) {
 	landings := len(e.drone.landings)
 	down := !e.heardAt.IsZero() && !e.drone.mayBeAloft(now)
 	lost := min(now.Sub(e.heardAt), now.Sub(e.began)) > lostAfter
+	next := e.next
 	e.mu.Unlock()
 	switch {
-	case mayHaveExpired(flight, now) && !finished:
-		return false
+	case next != "":
+		e.say("the drone has gone on to flight " + next)
+		return true
 	case isOver(flight, now):
+		if down {
+			e.announceEnd()
+		}
+		if mayHaveExpired(flight, now) && !finished {
+			return false
+		}
 		e.abandoned = lost && !down
 		return down || lost
+	case finished && e.end(ctx, flight.Token):
+		e.announceEnd()
+		return true
 	case finished:
-		return e.end(ctx, flight.Token)
 	case parked && landings > e.announced && flight.State != client.StateCancelled:
 		e.announced = landings
 		e.announce("landed, and the flight stays open")
 	}
 	return false
+}
+
+func (e *escort) announceEnd() {
+	if !e.toldOver {
+		e.toldOver = true
+		e.announce("flight ended")
+	}
 }
 
 // end ends the flight, unless its plan has changed since it was read with this token.

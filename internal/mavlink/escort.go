@@ -33,6 +33,7 @@ type escort struct {
 	began     time.Time
 	reported  time.Time            // The date of the last report that was answered. Only report uses it, and outcome.
 	outcome   string               // What was last said of a report.
+	toldOver  bool                 // Whether the pilot has been told that the flight has ended. Only follow uses it.
 	announced int                  // The number of the last landing that the pilot was told of. Only follow uses it.
 	abandoned bool                 // Whether the flight is over and its drone is lost. Only follow sets it.
 	lapse     lapse                // Only protect uses it.
@@ -45,6 +46,9 @@ type escort struct {
 	readAt       time.Time
 	heardAt      time.Time // When the autopilot was last heard.
 	vouchedAt    time.Time // When a position was last sent, and not refused. A node that is down would take no declaration either.
+	next         string    // The other flight that the drone has gone on to, if any.
+	lookedAt     time.Time // When that was last looked for.
+	sentAloft    bool      // Whether the last report was from the air.
 	endSent      time.Time // An end may take effect even if it got no answer.
 }
 
@@ -74,8 +78,8 @@ func (e *escort) run(ctx context.Context) {
 	every(readEvery, func(ctx context.Context) {
 		if over { // The last text has had a period in which to leave.
 			finish()
-		} else if over = e.follow(ctx); over && !e.abandoned {
-			e.announce("flight ended")
+		} else {
+			over = e.follow(ctx)
 		}
 	})
 	jobs.Wait()
@@ -91,10 +95,15 @@ func (e *escort) hear(f frame.Frame) {
 // report sends the newest position. None is queued, since a newer one says more.
 // A closed flight's reports get 410, but still move its hazard.
 func (e *escort) report(ctx context.Context) {
+	e.lookForNextFlight(ctx)
 	e.mu.Lock()
 	at := e.drone.report
+	isDue := e.next == "" && at.Time.After(e.reported) && timely(at.Time, time.Now())
+	if isDue {
+		e.sentAloft = at.Status == client.StatusAirborne
+	}
 	e.mu.Unlock()
-	if !at.Time.After(e.reported) || !timely(at.Time, time.Now()) {
+	if !isDue {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)

@@ -25,8 +25,12 @@ var stateWarnings = map[string]string{
 func (e *escort) warnings(now time.Time) []string {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.next != "" {
+		return nil
+	}
 	if e.flight.State == client.StateEnded {
-		if e.heardAt.IsZero() || e.drone.mayBeAloft(now) {
+		hasNoNext := e.sentAloft || now.Sub(e.lookedAt) <= patience
+		if e.heardAt.IsZero() || hasNoNext && e.drone.mayBeLeaving(now) {
 			return []string{"flight has ended, no clearance"}
 		}
 		return nil

@@ -3,8 +3,11 @@ package mavlink
 import (
 	"context"
 	"errors"
+	"iter"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,6 +70,8 @@ type rig struct {
 	failure      error // What Run returned.
 	news         []string
 	declarations int
+	// others has where each of the operator's other flights reports.
+	others map[string]func() client.Position
 	// beforeEnd runs while an end is on its way.
 	beforeEnd func()
 }
@@ -241,6 +246,24 @@ func (r *rig) call(ctx context.Context, effect func()) (*client.Flight, error) {
 
 func (r *rig) Flight(ctx context.Context, _ string) (*client.Flight, error) {
 	return r.call(ctx, func() {})
+}
+
+func (r *rig) LiveFlights(ctx context.Context) iter.Seq2[client.Flight, error] {
+	return func(yield func(client.Flight, error) bool) {
+		var ids []string
+		_, err := r.call(ctx, func() { ids = slices.Sorted(maps.Keys(r.others)) })
+		for _, id := range ids {
+			if !yield(client.Flight{ID: id, State: client.StateActivated, Volumes: []client.Volume{over(0, 0, 900), over(100, 0, 900)}}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (r *rig) Position(ctx context.Context, id string) (*client.Position, error) {
+	var at client.Position
+	_, err := r.call(ctx, func() { at = r.others[id]() })
+	return &at, err
 }
 
 func (r *rig) EndVersion(ctx context.Context, _, token string) (*client.Flight, error) {

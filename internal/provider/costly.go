@@ -106,6 +106,9 @@ func (a *filing) takeKey(ctx context.Context, last *index.Verdict) {
 			return
 		}
 	}
+	if a.mayOutrank != nil && last != nil && !isTemporaryOrMissed(last) { // Nobody has looked whom its tokens would let it outrank.
+		last = nil
+	}
 	a.waiveClaim(last)
 	if last != nil {
 		for _, e := range last.Missed {

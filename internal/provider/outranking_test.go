@@ -10,6 +10,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -49,6 +50,34 @@ func TestAFilingThatMayNotOutrankHoldsNobodyOff(t *testing.T) {
 
 		w.file(a, emergency, "polite", &provider.Request{Plan: w.plan(3*time.Hour, time.Hour, inBravo)})
 		w.refused(http.StatusPreconditionRequired, a, emergency, "polite", polite)
+	})
+}
+
+func TestAWayOutThatOvertakesItsReportOutranksNobodyUnnamed(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		column := func(ceilingM float64) *geo.Plan {
+			v := w.plan(time.Since(w.start), time.Minute, 0.01).Volume(0)
+			v.RadiusM, v.FloorM, v.CeilingM = 30, 0, ceilingM
+			plan, err := geo.NewPlan([]geo.Volume{v})
+			require.NoError(w, err)
+			return plan
+		}
+		below := w.file(rival, operator, "below", &provider.Request{Plan: column(20)})
+		w.file(a, emergency, "urgent", &provider.Request{Plan: w.plan(0, time.Hour, 0.01), Priority: 1})
+		f, err := a.Activate(w.ctx(), emergency, "urgent", "")
+		require.NoError(w, err)
+		w.launch(rival, w.plan(0, time.Hour, 0.02))
+		w.report(rival, at(0.013))
+		w.wait(time.Second)
+
+		a.IndexLog.SlowCommands(100 * time.Millisecond)
+		go func() { _, _ = a.Report(w.ctx(), emergency, "urgent", at(0.01)) }()
+		w.wait(30 * time.Millisecond)
+		landing := replacing(f, &provider.Request{Plan: column(150), Priority: 1, MayOutrank: map[index.ID]bool{}})
+		conflicts := w.refused(http.StatusConflict, a, emergency, "urgent", landing).Obstacles.Conflicts
+		require.Len(w, conflicts, 1)
+		require.Equal(w, below.Entry.ID, conflicts[0].ID)
 	})
 }
 

@@ -4,7 +4,8 @@ package provider
 // write. The log is then that of a drone which was switched off as it landed, and only the nodes that heard the two can tell.
 //
 // So a node remembers the last report that it answered for each flight. If the log leaves that doubt, it logs the report
-// after all. The index counts a drone as silent in the air unless it is told that the `ground` was the last word.
+// after all, or a later one from the air that was shared with it. The index counts a drone as silent in the air unless
+// it is told that the `ground` was the last word.
 
 import (
 	"maps"
@@ -59,16 +60,19 @@ func (l *lastWords) ofSilentDrones() map[index.ID]report {
 
 // log proposes each that would settle a doubt. One that is lost is proposed again at the next turn.
 func (l *lastWords) log(p *Provider) {
-	for id, r := range l.ofSilentDrones() {
+	words := l.ofSilentDrones()
+	for id, at := range p.positions.silentAloft() { // The node that answered it may have stopped.
+		if r := words[id]; at.Time > r.Time {
+			words[id] = report{Position: at, pass: r.pass}
+		}
+	}
+	for id, r := range words {
 		e := p.index.Get(id)
-		if e == nil || !r.isAdmittedBy(e) {
+		if e == nil || !r.isAdmittedBy(e) || r.pass == nil && p.index.NeedsProof(p.id, e) {
 			continue
 		}
 		if shared, _ := p.positions.get(id); r.OnGround && shared.Time > r.Time {
-			if shared.OnGround {
-				continue
-			}
-			r.Position = shared // The drone flew on, and the node that heard so may have stopped.
+			continue
 		}
 		started := p.index.LatestPossible() - time.Since(l.since).Microseconds()
 		heardAll := answersFor(p.id, e) && started+index.ReportLead < r.Time
@@ -79,4 +83,17 @@ func (l *lastWords) log(p *Provider) {
 			p.announce(sight)
 		}
 	}
+}
+
+// silentAloft returns the positions from the air that nothing has followed for lastWordAfter.
+func (s *positions) silentAloft() map[index.ID]Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silent, now := map[index.ID]Position{}, time.Now()
+	for id, at := range s.reports {
+		if age := now.Sub(at.came); !at.OnGround && age >= lastWordAfter && age <= lastWordLife {
+			silent[id] = at.Position
+		}
+	}
+	return silent
 }

@@ -113,3 +113,25 @@ func TestAHeldUpLandingDoesNotHideAnOverdueDrone(t *testing.T) {
 		})
 	}
 }
+
+func TestALandingThatIsHeldUpAtARivalSilencesNoAlarm(t *testing.T) {
+	for _, flewOn := range []bool{false, true} {
+		inPool(t, options{Nodes: 3}, func(w world) {
+			stopped := w.Node("alpha-2")
+			f := w.launch(stopped, w.plan(0, 40*time.Second, 0.01))
+			w.until(8 * time.Second)
+			w.report(stopped, at(0.01))
+			w.wait(12 * time.Second)
+			ground := at(0.01)
+			ground.OnGround = true
+			if w.wait(1500 * time.Millisecond); flewOn {
+				w.report(stopped, at(0.01))
+			}
+			w.wait(time.Second)
+			stopped.Kill()
+			require.NoError(w, errorOf(w.Node("bravo-1").ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, ground)))
+			w.until(50 * time.Second)
+			require.Equal(w, flewOn, len(w.Node("bravo-1").Index.Hazards(f.Entry.ID)) > 0)
+		})
+	}
+}
