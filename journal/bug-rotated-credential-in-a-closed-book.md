@@ -1,13 +1,17 @@
-# A rotated credential changes operators in a closed book (open)
+# A rotated credential changed operators in a closed book
 
-**Found by** a comparison of the manual's pages. One says that a rotated credential fails at every node, and another that a restore keeps changes which the folder's credential made.
+**Found by** a comparison of the manual's pages. One said that a rotated credential fails at every node, and another that a restore keeps changes which the folder's credential made.
 
-**How it showed.** An operator was suspended, the provider's credential was rotated, and a backup was taken. The book was founded again from folders that were older than the rotation. The old credential lifted the suspension, and the restore kept that, and named the operator.
+**How it showed.** An operator was suspended, the provider's credential was rotated, and a backup was taken. The book was founded again from folders that were older than the rotation. The old credential lifted the suspension, and the restore kept that.
 
-**Cause.** A new book knows only its folder's credential. It [takes changes of operators](restore-fills-an-unused-book.md#choices) before its restore, since 89deb96's manual says that such a change stands.
+**Cause.** A new book knows only its folder's credential, and [took changes of operators](restore-fills-an-unused-book.md#choices) before its restore.
 
-**Attempt.** Two words in the table of routes make those changes get 503 `not_restored`, like any other call, and `access/operators_early.go` is then needless. That ended the bug. Of the tests of restores in `api` and `provider`, only the list of what a closed book serves failed. It was left out because a script that follows 89deb96's manual would then fail in the middle of a restore, and no time was left to see that settle. **It is a fix left to try,** with a step in the changelog.
+**Fix.** A closed book refuses those with 503 `not_restored`, like any other call. A restore still makes a change that a node of 89deb96 has taken, since that was confirmed.
 
 Dropping the changes if the backup has retired that credential was not built. It would lose the administrator's own, and miss a rotation that is later than the backup.
 
-**Test.** `api.TestKnownIssueARotatedCredentialChangesOperatorsInAClosedBook`.
+**Cost.** A script must make such changes after the restore, as the guide's step 5 always said. Issued credentials and logins get 401 until they are confirmed, so those operators do nothing meanwhile. An F3548 subject needs no confirmation. So one whose suspension is in neither the backup nor any node's folder can write from the restore until it is suspended again.
+
+**Tests.** `api.TestARotatedCredentialChangesNoOperatorInAClosedBook`. `TestAClosedBookRefusesEveryCallerOnEveryRoute` excuses two routes fewer. `TestAChangeOfAnOperatorBeforeARestoreIsMadeOnTheBackupsSettings` now writes the changes as 89deb96 does, and demands the same of the restore.
+
+The independent script `restore-hides-backed-up-limits` made its change before the restore, so it now stops at that 503. Its control makes the change afterwards.

@@ -274,10 +274,12 @@ func TestAChangeOfAnOperatorBeforeARestoreIsMadeOnTheBackupsSettings(t *testing.
 			require.NoError(w, edit(name, client.OperatorChange{Suspended: new(true)}))
 		}
 		w.foundBook(a)
-		require.NoError(w, edit("acme", client.OperatorChange{Limits: client.LimitsChange{Flights: new(500)}}))
-		require.NoError(w, edit("acme", client.OperatorChange{Limits: client.LimitsChange{Streams: new(0)}, Suspended: new(true)}))
-		require.NoError(w, edit("rogue", client.OperatorChange{Limits: client.LimitsChange{Flights: new(9)}}))
-		require.NoError(w, edit("pardoned", client.OperatorChange{Suspended: new(false)}))
+		w.fails(503, edit("other", client.OperatorChange{Suspended: new(true)}))
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{ // As a sibling that runs 89deb96 writes them.
+			{Key: "g1eacme", Value: []byte(`{"limits":{"flights":500,"streams":0},"suspended":true}`)},
+			{Key: "g1erogue", Value: []byte(`{"limits":{"flights":9}}`)},
+			{Key: "g1epardoned", Value: []byte(`{"suspended":false}`)},
+		}}))
 		w.wait(time.Second)
 
 		a.BookLog.Intercept(func(command []byte) (fate providertest.Fate) {

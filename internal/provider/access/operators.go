@@ -101,8 +101,8 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 				return err
 			}
 		}
-		if err := g.addEarlyChange(txn, name, change); err != nil {
-			return err
+		if g.backups.Closed() { // Its credential may be one that the lost book had retired.
+			return ErrBookClosed
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
 		next := operatorRecord{OperatorSettings: changed(was.OperatorSettings, change), Revision: max(was.Revision, g.index.Seq()) + 1}

@@ -1,7 +1,7 @@
 package access
 
-// This file keeps a change of an operator that is made while the book waits for a restore, such as a
-// suspension that must hold from the moment that the book opens. The restore's last step makes it again, on the backup's record.
+// This file honours a change of an operator that a node of 89deb96 took while the book waited for a restore.
+// The restore's last step makes it again, on the backup's record. Delete this once no such node is supported.
 
 import (
 	"encoding/json"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/fail"
 )
 
 // earlyChangePrefix and an operator's name hold a client.OperatorChange, with every setting that has been given.
@@ -21,30 +20,6 @@ func changed(set client.OperatorSettings, change client.OperatorChange) client.O
 	text, _ := json.Marshal(change) // It holds only the numbers and flags that are given.
 	_ = json.Unmarshal(text, &set)  // Both types give a setting the same name.
 	return set
-}
-
-// addEarlyChange adds to the transaction of a change what makes it outlast a restore, if the book waits for one.
-func (g *Gate) addEarlyChange(txn *book.Txn, name string, change client.OperatorChange) error {
-	stillWaiting, waits := g.backups.Waiting()
-	if !waits && g.backups.Closed() {
-		return ErrBookClosed
-	} else if !waits {
-		return nil
-	}
-	key := earlyChangePrefix + name
-	earlier, found, err := g.book.Get(key)
-	var all client.OperatorChange
-	if found {
-		err = json.Unmarshal(earlier, &all)
-	}
-	text, _ := json.Marshal(change) // It holds only numbers and flags, as all does.
-	if err := errors.Join(err, json.Unmarshal(text, &all)); err != nil {
-		return fail.Unavailable(fail.TheBook, err)
-	}
-	text, _ = json.Marshal(all)
-	txn.Conditions = append(txn.Conditions, stillWaiting, book.Unchanged(key, earlier))
-	txn.Puts = append(txn.Puts, book.Put{Key: key, Value: text})
-	return nil
 }
 
 // makeEarlyChanges returns the transaction that makes them all. They stay, in case the book is filled again.

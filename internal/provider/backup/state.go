@@ -103,12 +103,6 @@ func (k *Keeper) Closed() bool { return k.state.Load().closed() }
 // Era is never 0, and changes whenever a restore begins or ends in the local book.
 func (k *Keeper) Era() uint64 { return k.era.Load() }
 
-// Waiting reports whether the local book is closed and no restore has begun. The condition holds while that is so.
-func (k *Keeper) Waiting() (book.Condition, bool) {
-	s := k.state.Load()
-	return s.unchanged(), s.Stage == waiting
-}
-
 // Use must come before a caller writes. No restore can begin after it has returned nil.
 func (k *Keeper) Use(ctx context.Context) error {
 	for {

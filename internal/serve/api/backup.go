@@ -77,15 +77,13 @@ const (
 	ConfirmsAccess
 	// ReportsPosition is refused too. A restore may follow it, since a report leaves nothing in the book.
 	ReportsPosition
-	// OutlastsRestore is NeedsOpenBook while the book is open. Before a restore, its handler keeps the change for afterwards.
-	OutlastsRestore
 	// IgnoresBook works whatever the book holds.
 	IgnoresBook
 )
 
 // refuseClosed must follow the barrier by which the call's credential was checked.
 func (c *Call) refuseClosed() error {
-	if use := c.route.BookUse; use != OutlastsRestore && use != IgnoresBook && c.server.provider.Backups.Closed() {
+	if c.route.BookUse != IgnoresBook && c.server.provider.Backups.Closed() {
 		return access.ErrBookClosed
 	}
 	return nil
@@ -96,9 +94,8 @@ func (c *Call) usingBook(ctx context.Context) context.Context {
 	if c.route.Access == Public {
 		return ctx
 	}
-	backups, use := c.server.provider.Backups, c.route.BookUse
-	mayBeLost := use == NeedsOpenBook || use == OutlastsRestore && !backups.Closed()
-	if backups.IsUsed() || !mayBeLost {
+	backups := c.server.provider.Backups
+	if backups.IsUsed() || c.route.BookUse != NeedsOpenBook {
 		return ctx
 	}
 	return logs.BeforeWrites(ctx, func(ctx context.Context) error {

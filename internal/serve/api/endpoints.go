@@ -75,8 +75,8 @@ func (s *Server) routes() map[string]Route {
 
 		"GET /v1/operators":                   {Serve: s.listOperators, Access: ProviderOnly, Query: page, WithoutPool: true},
 		"GET /v1/operators/{id}":              {Serve: s.getOperator, WithoutPool: true},
-		"PUT /v1/operators/{id}":              {Serve: s.putOperator, BookUse: OutlastsRestore, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
-		"PATCH /v1/operators/{id}":            {Serve: s.patchOperator, BookUse: OutlastsRestore, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
+		"PUT /v1/operators/{id}":              {Serve: s.putOperator, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
+		"PATCH /v1/operators/{id}":            {Serve: s.patchOperator, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
 		"GET /v1/operators/{id}/flights":      {Serve: s.listOperatorFlights, Access: ProviderOnly, Query: []string{"page", "live", "limit"}},
 		"GET /v1/reservations/{id}/flight":    {Serve: withUUID(s.getOwnership), Access: ProviderOnly},
 		"DELETE /v1/reservations/{id}/flight": {Serve: withUUID(s.cancelWhoever), Class: Urgent, Access: ProviderOnly},

@@ -29,22 +29,3 @@ func TestKnownIssueARestoreCutsEverySubscriptionShort(t *testing.T) {
 	require.Len(t, lasts, 1)
 	known.Issue(t, lasts[0], "a subscription that had not changed since the backup lapses early")
 }
-
-func TestKnownIssueARotatedCredentialChangesOperatorsInAClosedBook(t *testing.T) {
-	t.Parallel()
-	pool := providertest.New(t, providertest.Options{})
-	n, ctx := serve(t, pool, "alpha-1"), t.Context()
-	require.NoError(t, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{Suspended: true})))
-	token, replacement := rotation("provider", "alpha")
-	require.NoError(t, n.owner.Rotate(ctx, replacement))
-	var backup bytes.Buffer
-	require.NoError(t, n.owner.WithToken(token).Backup(ctx, &backup))
-	failure(t, 401, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{})))
-
-	n = n.foundBook(t, pool) // Its folder is from before the rotation.
-	_, _ = n.owner.SetOperator(ctx, "acme", client.OperatorSettings{})
-	n.restore(t, backup.Bytes())
-	acme, err := n.owner.Operator(ctx, "acme")
-	require.NoError(t, err)
-	known.Issue(t, acme.Suspended, "a credential that had been rotated out lifted a suspension")
-}

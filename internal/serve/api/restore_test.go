@@ -93,10 +93,29 @@ func TestAClosedBookRefusesEveryCallerOnEveryRoute(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, served, []string{
-		"POST /v1/restore", "GET /v1/charter", "POST /v1/charter/amendments", "POST /v1/charter/updates", "PUT /v1/operators/{id}", "PATCH /v1/operators/{id}",
+		"POST /v1/restore", "GET /v1/charter", "POST /v1/charter/amendments", "POST /v1/charter/updates",
 	})
 	failure(t, 503, errOf(n.owner.WithToken(issued.Token).Flight(ctx, "f")))
 	require.Equal(t, client.WaitsForRestore, n.server.Status().Book.Waiting)
+}
+
+func TestARotatedCredentialChangesNoOperatorInAClosedBook(t *testing.T) {
+	t.Parallel()
+	pool := providertest.New(t, providertest.Options{})
+	n, ctx := serve(t, pool, "alpha-1"), t.Context()
+	require.NoError(t, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{Suspended: true})))
+	token, replacement := rotation("provider", "alpha")
+	require.NoError(t, n.owner.Rotate(ctx, replacement))
+	var backup bytes.Buffer
+	require.NoError(t, n.owner.WithToken(token).Backup(ctx, &backup))
+	failure(t, 401, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{})))
+
+	n = n.foundBook(t, pool) // Its folder is from before the rotation.
+	failure(t, 503, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{})))
+	n.restore(t, backup.Bytes())
+	acme, err := n.owner.Operator(ctx, "acme")
+	require.NoError(t, err)
+	require.True(t, acme.Suspended)
 }
 
 func TestOnlyTheProvidersKeyRestoresAndOnlyUntilACallerWrites(t *testing.T) {
