@@ -1,0 +1,28 @@
+# Scripts that first showed a bug, and no longer run as they are
+
+Each bug that independent testing found came with a script that shows it on real processes. This page has those that do not pass unchanged, and why.
+
+## Their set-up no longer applies
+
+A copy of each, changed as the table says, passes with its trigger and without it.
+
+| Script | Why it cannot run | The copy | Test |
+|---|---|---|---|
+| `admission-passes-to-a-namesake` | An import that lifts or changes zones must [name its edition](naming-an-edition.md), so it gets 428 | Names it | `TestNamesakesAreToldApartByWhatTheyClose` |
+| `new-edition-resyncs-every-stream` | The same | Names it | `TestABurstOfLargePlansFarAwayCostsNoReaderAResync` |
+| `import-retried-after-429-undoes-a-change-by-hand`, and the control of `late-keyed-lift-undoes-a-newer-edition` | The same, and a change by hand must name the zone's token | Names both | See [its page](bug-late-change-by-hand-undoes-an-edition.md) |
+| `restore-revives-a-revoked-pass` | It confirms a revoked credential after a restore, which is now refused | Reads the pass before the revocation, and demands 401 for the credential too | `TestACredentialThatWasRevokedSinceItsBackupCannotBeConfirmed` |
+| `activated-flight-gets-no-news-after-a-crash`, `unanswered-filings-never-count-against-the-limit` | They need a flight that is cleared with no name, and [the name is now saved first](name-before-commit.md) | Leaves out that demand. No such flight is cleared | `TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky` |
+| `bridge-ends-a-plan-that-it-never-read`, `slow-fixes-keep-a-landed-drone-airborne` | They expect the bridge to end a flight, which it [no longer guesses](last-landing.md) | Gives `--landings 1` | `TestAChangedPlanIsNotEnded`, `TestSlowFixesAreAskedForAndUndoNoLanding` |
+
+## They show a known issue
+
+| Script | `TestKnownIssue`… |
+|---|---|
+| `kb1-two-flights-one-sky` | `ALiarAndACutClearOneSkyTwiceAsMajority` |
+| `kb3-late-plain-writes` | `ALatePlainWriteLandsIfItsConnectionStaysOpen` |
+| `kb29-three-seats-die` | `ThreeDeadSeatsStopThePool` |
+| `certified-only-two-nodes`, `certified-only-cost` | `UnderCertifiedOnlyTwoDeadSeatsStopThePool` |
+| `pool-power-cut-with-a-seat-gone` | `ASeatThatStaysDownAfterAPowerCutStopsThePool` |
+| `power-cut-soon-after-a-provider-goes-stops-the-pool` | `RebootsSoonAfterAProviderHasGoneStopThePool` |
+| `large-import-stalls-rivals` | `ALargeEditionIsWrittenInOneOrderedStep`. It gets 428 as it is. A copy that names its edition saw a rival wait 2.4 s on a busy machine |
