@@ -52,7 +52,7 @@ A reading of the manual of 89deb96 found 48 places where it promised less than a
 | Being told of an undone answer | Restored for imports and terms (gate); listed | `AnUndoneStandardSubscriptionIsNotPosted`, `AnUndoneEndAtARivalIsNotFlagged` |
 | First come, first served | Listed | `TheLeadersProviderOvertakesAnEarlierRequest` |
 | A drone in a region that has closed | Price | One in the air must be able to change its plan. [Flights on the ground](bug-activated-flight-roams-closed-region.md) lost that freedom |
-| The standard's API with no book; its notifications | Price; restored (gate); listed | Suspensions are in the book. A replaced node's posts are sent later. `APostOnItsWayArrivesLate`, `ACancelledIntentThatASnapshotSkipsIsNeverPosted` |
+| The standard's API with no book; its notifications | Price; restored (gate); listed | Suspensions are in the book. A replaced node's posts are sent later. `APostOnItsWayArrivesLate`, `AWithdrawalBeforeANodesFirstSnapshotIsNeverPosted` |
 | Changing the charter with the book down | Price | With no book, a node cannot know that a credential was rotated |
 | Admissions to zones that share an identifier | Price | They [passed to a namesake](bug-admission-passes-to-a-namesake.md) |
 | Earlier clients and new limits | Price | Each ends a misreading or bounds one operator, and the changelog has its step |

@@ -20,23 +20,19 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
-	"github.com/airpact/airpact/internal/rules/index"
-	"github.com/airpact/airpact/internal/rules/standard/registry"
-	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
-func TestKnownIssueACancelledIntentThatASnapshotSkipsIsNeverPosted(t *testing.T) {
+func TestKnownIssueAWithdrawalBeforeANodesFirstSnapshotIsNeverPosted(t *testing.T) {
 	r, uss := newSubscriber(t)
 	close(uss.next)
 	r.nodes["alpha"].book.gated.Store(true)
 	one, two := twoRivals(r)
 	one.subscribe(r.watch(spot{}, uss.url))
 	f := two.create(r.intent(spot{}))
-	id, _ := index.ParseID(f.id)
-	r.skipByASnapshot(registry.Encode(&wire.Command{
-		Basis: r.nodes["bravo"].machine.Seq(), Id: id[:], Manager: f.Get("manager").String(), Version: f.ovn(), Nonce: make([]byte, 16),
-		Action: &wire.Command_DeleteReference{DeleteReference: &wire.DeleteReference{ByProvider: true}},
-	}))
+	r.betweenNotifiers(func() {
+		r.nodes["alpha"].machine.Reset()
+		r.skipByASnapshot(r.cancelling(f))
+	})
 	require.Empty(t, one.search(intents, spot{}).Array())
 	r.awaitProgress(0)
 	known.Issue(t, len(uss.posts) > 0, "a subscriber was never told that an intent had been cancelled")

@@ -34,7 +34,7 @@ func (l *letter) with(other *letter) *letter {
 		l, other = other, l
 	}
 	earlier := max(l.earlier, l.news.Cursor-other.news.Cursor+other.earlier)
-	return &letter{news: l.news, notices: append(other.beyond(l), l.notices...), written: l.written, earlier: earlier}
+	return &letter{news: l.news.After(&other.news), notices: append(other.beyond(l), l.notices...), written: l.written, earlier: earlier}
 }
 
 // beyond returns the notices for subscriptions that the other letter leaves out.
@@ -116,7 +116,6 @@ func (n *notifier) stillSubscribed(notices []tally.Notice) []tally.Notice {
 }
 
 func (n *notifier) isMoot(l *letter) bool {
-	_, end := l.news.Reference().Span()
-	isOver := l.news.Gone && end <= n.Registry.Index().Now()
+	isOver := l.news.Gone && l.news.End() <= n.Registry.Index().Now()
 	return isOver || len(l.notices) == 0 || !n.usses.listed(l.notices[0].URL)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
 // skipByASnapshot applies a command at bravo alone, and gives alpha the state that follows.
@@ -31,6 +33,33 @@ func (r *rig) moving(e *index.Entry, to spot) []byte {
 	plan, err := geo.NewPlan([]geo.Volume{r.geo(to)})
 	require.NoError(r, err)
 	return index.Encode(&index.Commit{ID: e.ID, IfMatch: e.Token, Basis: r.nodes["bravo"].machine.Seq(), Source: index.FromRaw, Plan: plan})
+}
+
+// cancelling returns the command by which bravo cancels one of its intents.
+func (r *rig) cancelling(f filed) []byte {
+	id, _ := index.ParseID(f.id)
+	return registry.Encode(&wire.Command{
+		Basis: r.nodes["bravo"].machine.Seq(), Id: id[:], Manager: f.Get("manager").String(), Version: f.ovn(), Nonce: make([]byte, 16),
+		Action: &wire.Command_DeleteReference{DeleteReference: &wire.DeleteReference{ByProvider: true}},
+	})
+}
+
+func TestACancelledIntentThatASnapshotSkipsIsPosted(t *testing.T) {
+	t.Parallel()
+	r, uss := newSubscriber(t)
+	close(uss.next)
+	r.nodes["alpha"].book.gated.Store(true)
+	one, two := twoRivals(r)
+	one.subscribe(r.watch(spot{}, uss.url))
+	one.subscribe(r.watch(spot{eastM: 20_000}, uss.url))
+	two.create(r.intent(spot{eastM: 20_000}))
+	f := two.create(r.intent(spot{}))
+	r.skipByASnapshot(r.cancelling(f))
+	post := uss.post(t)
+	require.Equal(t, f.id, post.Get("operational_intent_id").String())
+	require.False(t, post.Get("operational_intent").Exists())
+	r.awaitProgress(0)
+	require.Empty(t, uss.posts, "the intent that stands is for its own USS to tell of")
 }
 
 func TestWithdrawalsBetweenTwoNotifiersArePosted(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
@@ -62,18 +63,32 @@ func (m *Machine) Backlog(heard func(url string) uint64, tell func(News, []tally
 		if changed <= readers[0].heard {
 			return
 		}
-		s := m.state.Load()
-		s.mu.RLock()
-		r := s.resolve(e)
-		s.mu.RUnlock()
+		r := m.resolve(e)
 		if notices := concerned(readers, e.Kind, reachOf(e.Plan), changed, now); r != nil && len(notices) > 0 {
 			tell(News{Cursor: changed, Gone: e.State.Closed(), reference: r}, notices)
 		}
 	}
+	// No entry says when a stray lost a hazard, or when a hazard outlived its flight. So all who have missed anything hear of those again.
+	offerUndated := func(r *Reference, x extent) {
+		for rest := readers; len(rest) > 0 && rest[0].heard < cursor; {
+			changed := rest[0].heard + 1
+			alike := sort.Search(len(rest), func(i int) bool { return rest[i].heard >= changed })
+			if notices := concerned(rest[:alike], r.Kind, x, changed, now); len(notices) > 0 {
+				tell(News{Cursor: changed, reference: r}, notices)
+			}
+			rest = rest[alike:]
+		}
+	}
 	for e := range open {
-		switch {
+		switch stray := m.strayOf(e); {
 		case e.Source == index.FromStandard && !isOverstay(e): // Its own USS tells of it.
-		case e.Kind == index.Hazard, e.State == index.Accepted, e.State == index.Activated && !m.isStray(e): // A report or a handoff is no news.
+		case stray != nil:
+			if stray.ID == e.ID {
+				offerUndated(stray.Reference, stray.extent)
+			}
+		case e.Flight != index.ID{} && e.Kind == index.Hazard && !isOverstay(e): // It has become an intent of its own.
+			offerUndated(Native(e), reachOf(e.Plan))
+		case e.Kind == index.Hazard, e.State == index.Accepted, e.State == index.Activated: // A report or a handoff is no news.
 			offer(e, e.Granted)
 		default:
 			offer(e, e.Cursor)
@@ -82,19 +97,23 @@ func (m *Machine) Backlog(heard func(url string) uint64, tell func(News, []tally
 	for _, member := range m.index.Charter().Providers {
 		for _, closed := range m.index.Tombstones(member.ID, readers[0].heard, math.MaxInt) {
 			offer(closed, closed.Cursor)
-			for _, hazard := range m.index.Hazards(closed.ID) { // It has become an intent of its own.
-				offer(hazard, closed.Cursor)
-			}
 		}
 	}
 	return cursor
 }
 
-func (m *Machine) isStray(e *index.Entry) bool {
+func (m *Machine) resolve(e *index.Entry) *Reference {
 	s := m.state.Load()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.strayOf(e) != nil
+	return s.resolve(e)
+}
+
+func (m *Machine) strayOf(e *index.Entry) *stray {
+	s := m.state.Load()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.strayOf(e)
 }
 
 // concerned lists the readers that watch an entry's sky, and have not heard as far as its change.

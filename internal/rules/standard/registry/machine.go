@@ -62,6 +62,20 @@ type News struct {
 	entry     *index.Entry
 	// overstay is the sky that the index keeps for the reference, or nil.
 	overstay *geo.Plan
+	// earlierEnd is the latest end that the reference had before, or 0.
+	earlierEnd int64
+}
+
+// End returns the last time for which a subscriber that lacks this news may think that the reference holds sky.
+func (n *News) End() int64 {
+	_, end := n.Reference().Span()
+	return max(end, n.earlierEnd)
+}
+
+// After returns this news, standing for earlier news of its reference too.
+func (n News) After(earlier *News) News {
+	n.earlierEnd = max(n.earlierEnd, earlier.End())
+	return n
 }
 
 // ID is that of the reference.

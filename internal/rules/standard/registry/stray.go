@@ -103,6 +103,7 @@ func (m *Machine) tellOf(s *state, news News, before, after extent) {
 	if s.subscriptions.Len() == 0 {
 		return
 	}
+	news.earlierEnd = before.end
 	listener := m.listen(&news)
 	e, now := news.subject(), m.index.Now()
 	// Version 4 counted a standard constraint that its provider deleted as an intent.

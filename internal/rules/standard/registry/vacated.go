@@ -55,7 +55,7 @@ func vacates(before, after extent, gone bool, now int64) bool {
 	return before.end > now && !keepsAll
 }
 
-// beforeSkipping comes before a snapshot replaces the state. What it returns comes after, and notes what native entries have left in between.
+// beforeSkipping comes before a snapshot replaces the state. What it returns comes after, and notes what has been left in between.
 func (m *Machine) beforeSkipping() (skipped func()) {
 	if !m.HasSubscriptions(m.provider) {
 		return func() {}
@@ -65,10 +65,14 @@ func (m *Machine) beforeSkipping() (skipped func()) {
 	return func() {
 		cursor, now := m.index.Cursor(), m.index.Now()
 		for old := range open {
-			if old.Source == index.FromStandard { // Its own USS tells of it.
+			before := reachOf(old.Plan)
+			if old.Source == index.FromStandard {
+				// Its own USS tells of any change, unless its provider has cancelled it. Two states do not show who took it away.
+				if old.Flight == (index.ID{}) && m.index.Get(old.ID) == nil && before.end > now {
+					m.vacated.add(old, cursor, before)
+				}
 				continue
 			}
-			before := reachOf(old.Plan)
 			after, gone := before, true
 			if e := m.index.Get(old.ID); e != nil && !e.State.Closed() {
 				after, gone = reachOf(e.Plan), false
