@@ -14,8 +14,15 @@ Comparing cursors alone would not do, since the successor's cursor soon passes t
 
 **Second fix.** From pool version 5, the index notes the cursor and command at which each successor began. A backup says how many successions came before it, and lists the provider's raw entries. Whatever a backup has from past the next succession's cursor never reached the successor. The restore flags it, unless the successor has written that entry or set since. Only the set of an imported zone is flagged, since the next import would not lift a zone's own flag.
 
+**Third fix.** A backup lists only live entries, so a lost removal was not flagged. But the book notes each certified removal with its cursor, for its repeats. The restore now flags an entry that the successor has not written, if such a note is from past the succession. A removal while the book was down has no note.
+
 **Cost.** One lookup for each flight of a backup. A backup passes over the index once more, and has a short record for each raw entry. A snapshot of version 5 has two numbers for each succession, and their count.
 
-**What remains.** A successor that is founded before the gate notes nothing, since 89deb96 must be able to read its snapshot. A backup lists only live entries, so a lost removal is not flagged, nor an import that only lifted zones. Those entries read as live, which they are. Lost terms are not flagged either. Neither was tried. A backup of the old pool that is restored a second time flags an entry again, if that was put back and lifted in between.
+**What remains.** A successor that is founded before the gate notes nothing, since 89deb96 must be able to read its snapshot.
 
-**Test.** `TestARestoreIntoASuccessorFlagsTheFlightsWhoseChangesItLacks`, `TestARestoreIntoASuccessorFlagsAChangedFlightThatIsForgottenThere`, `TestARestoreIntoASuccessorFlagsTheRawEntriesThatItLacks` and `TestSuccessionsOutlastASnapshot`. `TestKnownIssueASuccessorFromBeforeTheGateLosesARawEntryUnflagged` and `TestKnownIssueASuccessorBringsBackARemovedRawEntryUnflagged` show the rest.
+The other two have had an attempt each.
+
+- **Lost terms** are not flagged, nor is an import that only lifted zones, since a backup has no record of either. The attempt put the provider's terms and the log's place in one more record of the backup, and flagged terms that differed. That passed the test, in 12 lines. It changes a stored format, and was left out only for that: it is a fix left to try. Editions could be listed in the same way.
+- **A second restore** of the old pool's backup flags an entry again, if that was put back and removed in between. The attempt had each node remember the raw ids that it had seen made. It worked where the node ran on, and failed where it had restarted, as every node has whose book is founded again. By then the book's note of the removal is lost, and the index has the same entries whether or not the id was used. So a fix needs tombstones for raw entries in the replicated state. The needless flag only asks the authority to put the entry again if it is still needed.
+
+**Test.** `TestARestoreIntoASuccessorFlagsTheFlightsWhoseChangesItLacks`, `TestARestoreIntoASuccessorFlagsAChangedFlightThatIsForgottenThere`, `TestARestoreIntoASuccessorFlagsTheRawEntriesThatItLacks`, `TestARestoreIntoASuccessorFlagsTheRemovalsThatItLacks` and `TestSuccessionsOutlastASnapshot`. `TestKnownIssueASuccessorFromBeforeTheGateLosesARawEntryUnflagged`, `TestKnownIssueASuccessorBringsBackEarlierTermsUnflagged` and `TestKnownIssueASecondRestoreFlagsARawEntryAgain` show the rest.

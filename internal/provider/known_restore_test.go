@@ -12,6 +12,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -68,25 +69,44 @@ func TestKnownIssueASuccessorFromBeforeTheGateLosesARawEntryUnflagged(t *testing
 	known.Issue(t, flagged, "a certified reservation is gone, and does not read as undone")
 }
 
-func TestKnownIssueASuccessorBringsBackARemovedRawEntryUnflagged(t *testing.T) {
+func TestKnownIssueASuccessorBringsBackEarlierTermsUnflagged(t *testing.T) {
 	var flagged bool
 	inPool(t, options{}, func(w world) {
-		a, id := w.Node("alpha-1"), index.ID{1}
-		_, _, err := a.Commit(w.ctx(), admin, id, w.here(0.01))
-		require.NoError(w, err)
+		a := w.Node("alpha-1")
 		w.Weaken()
 		w.Certify()
-		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
-		saved := w.backUp(a)
-		w.Undo()
-		require.NoError(w, a.Index.Succeed(a.Index.Charter()))
+		require.NoError(w, a.PutTerms(w.ctx(), admin, []index.Closure{{Start: geo.Always, End: geo.Forever, BelowPriority: 1}}))
+		w.restoreIntoASuccessor(a)
+		require.Empty(w, a.Index.Terms("alpha"))
+		flagged = w.readsUndone(a, provider.Subject{Terms: true})
+	})
+	known.Issue(t, flagged, "a closure that was certified is gone, and the terms do not read as undone")
+}
+
+func TestKnownIssueASecondRestoreFlagsARawEntryAgain(t *testing.T) {
+	var flagged bool
+	inPool(t, options{}, func(w world) {
+		a, entry := w.Node("alpha-1"), provider.Subject{Entry: index.ID{1}}
+		put := func() {
+			_, _, err := a.Commit(w.ctx(), admin, entry.Entry, w.here(0.01))
+			require.NoError(w, err)
+		}
+		w.Weaken()
+		w.Certify()
+		put()
+		saved := w.restoreIntoASuccessor(a)
+		require.True(w, w.readsUndone(a, entry))
+		require.NoError(w, a.Book.PassGate(w.ctx(), 5))
+		put()
+		removed, err := a.Remove(w.ctx(), admin, entry.Entry, "")
+		require.NoError(w, err)
+		require.NoError(w, a.Lineage().RawAnswers().Tell(w.ctx(), provider.AnswerOf(removed), true))
+		require.False(w, w.readsUndone(a, entry))
 		w.foundBook(a)
 		w.restore(a, saved)
-		require.NotNil(w, a.Index.Get(id))
-		flagged, err = a.Lineage().RawAnswers().Undone(w.ctx(), provider.Subject{Entry: id})
-		require.NoError(w, err)
+		flagged = w.readsUndone(a, entry)
 	})
-	known.Issue(t, flagged, "a reservation whose removal was certified is back, and does not read as undone")
+	known.Issue(t, !flagged, "a reservation that was put again and then removed reads as undone")
 }
 
 func TestKnownIssueARestoreGuessesWhetherACustodianDeclaredAgain(t *testing.T) {

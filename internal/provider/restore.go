@@ -108,6 +108,9 @@ func (r RawAnswers) mayBeLast(value []byte) (bool, error) {
 	}
 	branch := attempts.BasisAt(r.h.p.log, note.Basis.Seq())
 	wasUndone := note.Undone || branch != 0 && branch != note.Basis
+	if e := r.h.p.index.Get(note.Entry); e != nil && e.IsOfNoRequest() { // Its new token does not show that it was put again.
+		return wasUndone, nil
+	}
 	return wasUndone && !r.hasMovedOn(note), nil
 }
 

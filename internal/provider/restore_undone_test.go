@@ -68,3 +68,48 @@ func TestARestoreIntoASuccessorFlagsAChangedFlightThatIsForgottenThere(t *testin
 		}
 	})
 }
+
+// restoreIntoASuccessor backs up a book, and restores that into a pool that lacks all since Weaken. It returns the backup.
+func (w world) restoreIntoASuccessor(n *node) []byte {
+	saved := w.backUp(n)
+	w.Undo()
+	require.NoError(w, n.Index.Succeed(n.Index.Charter()))
+	w.foundBook(n)
+	w.restore(n, saved)
+	return saved
+}
+
+func (w world) readsUndone(n *node, subject provider.Subject) bool {
+	undone, err := n.Lineage().RawAnswers().Undone(w.ctx(), subject)
+	require.NoError(w, err)
+	return undone
+}
+
+func TestARestoreIntoASuccessorFlagsTheRemovalsThatItLacks(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		const back, reused, refused, neverThere = 1, 2, 3, 4
+		a := w.Node("alpha-1")
+		put := func(id byte) {
+			_, _, err := a.Commit(w.ctx(), admin, index.ID{id}, w.here(0.01*float64(id)))
+			require.NoError(w, err)
+		}
+		remove := func(id byte) { require.NoError(w, errorOf(a.Remove(w.ctx(), admin, index.ID{id}, ""))) }
+		put(back)
+		put(refused)
+		put(reused)
+		remove(reused)
+		put(reused)
+		w.Weaken()
+		w.Certify()
+		put(neverThere)
+		remove(neverThere)
+		remove(back)
+		w.fails(http.StatusPreconditionFailed, errorOf(a.Remove(w.ctx(), admin, index.ID{refused}, "of no version")))
+		w.restoreIntoASuccessor(a)
+		for id := byte(back); id <= neverThere; id++ {
+			require.Equal(w, id == back, w.readsUndone(a, provider.Subject{Entry: index.ID{id}}), id)
+		}
+		remove(back)
+		require.False(w, w.readsUndone(a, provider.Subject{Entry: index.ID{back}}))
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -62,13 +63,16 @@ func (k *Keeper) successionSince(f *flights) *index.Succession {
 	return nil
 }
 
-// lostRaw returns the records that flag the backup's raw entries, if the successor neither has them nor has written them since.
+// lostRaw returns the records that flag the backup's raw entries and removals, if the successor neither has them nor has written them since.
 func (k *Keeper) lostRaw(source Source, at *index.Succession) (notes []book.Put, err error) {
 	if at == nil {
 		return nil, nil
 	}
 	flaggedSets := map[index.ID]bool{}
 	err = source.Each(func(key string, value []byte) error {
+		if removed := records.ParseRemoved(key, value); removed != nil && k.lacksRemoval(removed, at) {
+			notes = append(notes, k.provider.FlagRaw(Raw{ID: removed.ID, Granted: removed.Cursor, Authority: removed.Authority, Set: removed.Set()})...)
+		}
 		if !strings.HasPrefix(key, rawPrefix) {
 			return nil
 		}
@@ -83,12 +87,27 @@ func (k *Keeper) lostRaw(source Source, at *index.Succession) (notes []book.Put,
 			if !flaggedSets[set] {
 				notes, flaggedSets[set] = append(notes, k.provider.FlagSet(raw)...), true
 			}
-		case e == nil || e.Granted <= at.Cursor:
+		case e == nil, isUnwrittenSince(e, at):
 			notes = append(notes, k.provider.FlagRaw(raw)...)
 		}
 		return nil
 	})
 	return notes, err
+}
+
+// lacksRemoval reports whether a successor still has an entry that the old pool went on to remove.
+func (k *Keeper) lacksRemoval(removed *index.Entry, at *index.Succession) bool {
+	e := k.index.Get(removed.ID)
+	if e == nil || removed.Cursor <= at.Cursor {
+		return false
+	}
+	importedAgain := e.Set() != "" && k.index.SetEdition(e.Authority, e.Set()).Since > at.Seq
+	return isUnwrittenSince(e, at) && !importedAgain
+}
+
+// isUnwrittenSince reports whether an entry may be as the successor took it over. An admission that ends changes a token too.
+func isUnwrittenSince(e *index.Entry, at *index.Succession) bool {
+	return e.Granted <= at.Cursor || e.IsOfNoRequest()
 }
 
 func decode(value []byte, into any) error {

@@ -28,6 +28,17 @@ func ParseVersion(key string, value []byte) (v Version, ok bool) {
 // ParseArchived returns the id in a key, if the key is of the archive.
 func ParseArchived(key string) (index.ID, bool) { return parseID(key, archivePrefix) }
 
+// ParseRemoved returns the last version of a raw entry, if the record notes that its removal was certified. Otherwise it returns nil.
+func ParseRemoved(key string, value []byte) *index.Entry {
+	if _, ok := parseID(key, removedPrefix); !ok {
+		return nil
+	}
+	if e, err := index.DecodeEntry(value); err == nil && e.State == index.Cancelled {
+		return e
+	}
+	return nil
+}
+
 func parseID(key, prefix string) (index.ID, bool) {
 	id, ok := strings.CutPrefix(key, prefix)
 	if !ok || len(id) != len(index.ID{}) {

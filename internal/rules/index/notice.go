@@ -119,6 +119,11 @@ func (s *state) setAdmits(r row, admits []ID) {
 	s.write(r, &e, newShape(e.Plan))
 }
 
+// IsOfNoRequest reports whether the index itself gave a restriction its token, as when an admission ends.
+func (e *Entry) IsOfNoRequest() bool {
+	return e.Kind == Restriction && e.Source == FromRaw && e.Fingerprint == Fingerprint{}
+}
+
 // check accepts a nil notice.
 func (n *Notice) check() *Verdict {
 	if n == nil {

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -111,4 +114,62 @@ func TestARestoreIntoASuccessorFlagsTheRawEntriesThatItLacks(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnEndedAdmissionHidesNoLossFromARestore(t *testing.T) {
+	for _, bySuccessor := range []bool{true, false} {
+		eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+			n, ctx := p.Node("alpha-1"), attempts.AsDuty(t.Context())
+			id, medic := uuid.UUID{1}, uuid.UUID{2}
+			p.says(201, "PUT", "/v1/reservations/"+medic.String(), "", volumesFromNow(0))
+			restriction := func(number int) map[string]any {
+				return map[string]any{"volumes": fromNow(number).Volumes, "admits": []uuid.UUID{medic}}
+			}
+			p.says(201, "PUT", "/v1/restrictions/"+id.String(), "", restriction(1))
+			p.Weaken()
+			if bySuccessor {
+				p.Certify()
+			}
+			p.says(200, "PUT", "/v1/restrictions/"+id.String(), "*", restriction(2))
+			var saved bytes.Buffer
+			if bySuccessor {
+				require.NoError(t, n.Backups.Save(ctx, "test", &saved))
+				p.Undo()
+				require.NoError(t, n.Index.Succeed(n.Index.Charter()))
+			} else {
+				p.Undo()
+				time.Sleep(time.Minute) // The loss is noted.
+				require.NoError(t, n.Backups.Save(ctx, "test", &saved))
+			}
+			p.says(200, "DELETE", "/v1/reservations/"+medic.String(), "", nil)
+			require.Empty(t, n.Index.Get(index.ID(id)).Notice.Admits)
+			settle()
+			p.refill(t, &saved)
+			flagged, err := n.Lineage().RawAnswers().Undone(ctx, provider.Subject{Entry: index.ID(id)})
+			require.NoError(t, err)
+			require.True(t, flagged, bySuccessor)
+		})
+	}
+}
+
+func TestKnownIssueARestoreCallsStandingTermsUndone(t *testing.T) {
+	var flagged bool
+	eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+		put := func(below int) {
+			p.says(200, "PUT", "/v1/terms", "", client.Terms{Closures: []client.Closure{{BelowPriority: below}}})
+		}
+		p.Weaken()
+		put(2)
+		p.Undo()
+		settle()
+		var saved bytes.Buffer
+		require.NoError(t, p.Node("alpha-1").Backups.Save(t.Context(), "test", &saved))
+		put(7)
+		require.False(t, p.says(200, "GET", "/v1/terms", "", nil))
+		p.refill(t, &saved)
+		var err error
+		flagged, err = p.Node("alpha-1").Lineage().RawAnswers().Undone(t.Context(), provider.Subject{Terms: true})
+		require.NoError(t, err)
+	})
+	known.Issue(t, !flagged, "terms that were put after the fork read as undone")
 }
