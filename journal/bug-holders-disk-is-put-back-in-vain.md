@@ -10,6 +10,10 @@ This is still open.
 
 **Workaround.** Reboot before the node starts on the true disk, which removes the mark. The manual's step now says so.
 
-**Why it is open.** No fix has been attempted. One would change which disks a recovery believes, where a mistake loses writes, while the bug itself only makes a book wait.
+**Attempts.** The first ignored the mark of another log if that log was empty. The book still waited.
+
+The second ignored every mark of another log, and the test passed. But when an older copy was put back in place of the latest, the book resumed without an answered write, and raised no alarm. Without the change it waits there. The run on the empty disk has overwritten the only mark that tells those two disks apart. A reboot before the older copy is put back has the same effect today, so the manual's step is only for a disk that is known to be the latest.
+
+**Why it is open.** The bug only makes a book wait, and the second attempt would lose writes. A mark that kept the earlier log's last write beside the new log's could prove the true disk. That changes the mark's format and the proof at a start, and is a fix left to try.
 
 **Test.** `TestKnownIssueAHoldersLatestDiskIsPutBackInVain`, and `TestAHoldersLatestDiskEndsTheWaitAfterAReboot` for the manual's step.

@@ -16,4 +16,6 @@ A flag is also missed if every node skips it by a snapshot. The minutes of histo
 
 **Test.** `TestAFlagThatCameAndWentDuringAnOutageIsShown`, `TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown`, `TestAFlagThatEveryNodeSkipsByASnapshotIsUnrecorded` and `TestWhatASiblingHasSeenIsNotUnrecorded`. Fault runs used to refuse an `unrecorded` where no change of the flight was missing. They now allow it if a node of its provider was killed, or loaded a snapshot, after the filing. Unless every node was, it must be gone once the pool has healed: `TestUnrecordedMayLastOnlyIfEveryNodeWasInterrupted`.
 
-**What is left.** A sibling saves a span only once it is certified, and 5 s late unless it leads the book. Until then one node that has started from a later snapshot says `unrecorded` needlessly. `TestKnownIssueOneNodesSnapshotSaysUnrecordedForAWhile` shows that. No fix has been attempted.
+**What is left.** A sibling saves a span only once it is certified, and 5 s late unless it leads the book. Until then one node that has started from a later snapshot says `unrecorded` needlessly. `TestKnownIssueOneNodesSnapshotSaysUnrecordedForAWhile` shows that.
+
+An attempt saved spans before they were certified, and that test then passed. But a fork uses cursors again. A node saved a span on the losing branch, and was away while an emergency came and went on the winning one. Its timeline then had neither `flagged` nor `unrecorded`, where today it has `unrecorded`. A span would have to name its branch, which changes a stored format, and is a fix left to try.
