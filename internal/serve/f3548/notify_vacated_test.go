@@ -52,6 +52,7 @@ func TestACancelledIntentThatASnapshotSkipsIsPosted(t *testing.T) {
 	one, two := twoRivals(r)
 	one.subscribe(r.watch(spot{}, uss.url))
 	one.subscribe(r.watch(spot{eastM: 20_000}, uss.url))
+	r.awaitProgress(0)
 	two.create(r.intent(spot{eastM: 20_000}))
 	f := two.create(r.intent(spot{}))
 	r.skipByASnapshot(r.cancelling(f))
