@@ -47,10 +47,21 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	do(func(basis uint64) index.Command { return &index.Activate{ID: id, Basis: basis} })
 	one.subscribe(r.watch(planned, uss.URL))
 
+	// next passes over repeats of the last version, which a node may post after each reload.
+	last, heard := "", &subscriber{posts: posts}
+	next := func() gjson.Result {
+		for {
+			post := heard.post(t)
+			if intent := post.Get("operational_intent"); !intent.Exists() || intent.Raw != last {
+				last = intent.Raw
+				return post
+			}
+		}
+	}
 	// shown requires one notification, which agrees with the details at both nodes, and returns the OVN.
 	version, ovns := int64(2), map[string]bool{}
 	shown := func(state string, nominal, offNominal int) string {
-		got := (<-posts).Get("operational_intent")
+		got := next().Get("operational_intent")
 		for _, node := range providers {
 			details := one.at(node).call(200, http.MethodGet, "/uss/v1/operational_intents/"+id.String(), nil).Get("operational_intent")
 			const same = "[details,reference.id,reference.ovn,reference.version,reference.time_end]"
@@ -96,7 +107,7 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	})
 	shown("Contingent", 0, 3)
 	do(func(basis uint64) index.Command { return &index.Close{ID: id, Basis: basis, State: index.Cancelled} })
-	gone := <-posts
+	gone := next()
 	require.Equal(t, id.String(), gone.Get("operational_intent_id").String())
 	require.False(t, gone.Get("operational_intent").Exists())
 	left := one.search(intents, spot{eastM: 700})
