@@ -6,10 +6,19 @@
 
 **Cause.** The command [stays for ten minutes](bug-drone-takes-off-after-its-plan.md) in case the drone is late at a stop, and took every take-off for that. While it stayed, it also kept back `flight ended`.
 
-**Fix.** When a closed flight's drone arms or takes off, the command looks among the operator's live flights for one whose own latest report is at that spot and time. If there is one, it leaves. If there is none, or the search fails, the drone is reported and its pilot is warned, already on the ground. `flight ended` is said when the flight ends.
+**Fix.** When a closed flight's drone arms or takes off, the command looks among the operator's flights that hold that spot now, for one whose latest report is a position that it has itself just heard. While there is one, it sends no report from the air, and after 20 m of that it leaves. If there is none, or the search fails, the drone is reported and its pilot is warned, already on the ground. `flight ended` is said when the flight ends.
 
 Two other rules were weighed and not built. Leaving when the drone is parked on the plan's last pad is wrong for a round trip that is late at its reload. Leaving when another flight holds the pad is wrong just when a late drone takes off in a neighbour's slot.
 
-**Cost.** While such a drone is armed on the ground, the command lists the operator's live flights each second. Its first report from the air can wait 2 s for that. The Go client gained `LiveFlights`. A next flight of another operator is not seen, and still gets the hazard.
+**Cost.** While such a drone is armed, the command lists the operator's live flights each second. Each report can wait 2 s for that. The Go client gained `LiveFlights`. A next flight of another operator is not seen, and still gets the hazard.
 
 **Test.** `mavlink.TestADroneIsLeftToItsNextFlightOnlyIfThatReportsIt` and `TestThePilotIsToldThatAPlanHasRunOutBeforeTakingOff`. Both fail without the fix.
+
+**The first version failed an independent test in four ways.**
+
+- It took any report within 5 m across for the same drone, and one match was final. A neighbour that was 80 m overhead, or on the next pad, sent the command away, and a rival was cleared onto the late drone. That was worse than the bug. The point, date and height must now be those of one frame, and the two must move together.
+- It looked only once it had read the flight as closed, and never after one report from the air. A take-off within 2 s of the plan's end got a hazard for its whole flight. It now looks from the plan's end on.
+- After a new battery, a disarmed drone counts as in the air until three words say otherwise. That is harmless inside a plan, but gave a closed flight a hazard for 3 s. A drone that has landed and is disarmed is no longer reported so.
+- It read each flight that ever has the pad, and at a hub of 60 never reached the right one. It now reads those that have it now.
+
+Each has a test in `next_test.go`, which fails on the first version.

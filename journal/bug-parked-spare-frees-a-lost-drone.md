@@ -6,8 +6,10 @@
 
 **Cause.** [The fix for a new battery](bug-spare-that-boots-is-taken-for-a-lost-drone.md) reports a stranger once it flies, and judged that loosely in two ways. If a position came before the spare's first heartbeat, the last word of `armed` was still the lost drone's. And an armed spare whose height wobbled by 0.4 m counted as moving, although it said that it was on the ground.
 
-**Fix.** A stranger must itself say that it is armed. One that says that it is on the ground must have left its spot, by the rule that any drone has.
+**Fix.** A stranger must itself say that it is armed. It must also say that it is in the air, or have left its spot.
 
 **Cost.** A drone with a new battery that is first heard in the air is reported one heartbeat later.
 
 **Test.** `mavlink.TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone`. Both of its cases fail without the fix.
+
+**The first version failed an independent test.** ArduPilot gives no landed state until it is asked, and `armed` then stood for flying. So a spare that was first heard armed on its pad was still reported. A stranger must now say that it is in the air, or have moved since it was armed. The test has a third case for that.

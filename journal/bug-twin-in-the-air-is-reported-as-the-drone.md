@@ -28,3 +28,5 @@ A flight whose drone was confused with an armed twin is never ended by the comma
 **Still open.** In the last 5 cases the twin is 30 m away, and its first positions are where the drone could have flown. One drone gives the same positions until a second voice is heard. Also, when one of two near twins falls silent, nothing says which. Reporting neither would be safe from a wrong place, but only reports move a hazard, so the drone that is heard would then fly unprotected. See `TestKnownIssueANearTwinInTheAirIsReportedAsTheDrone`.
 
 **Tests.** `TestATwinInTheAirIsNotReportedWhileBothAreHeard` and `TestATwinThatFlewBesideTheDroneNeverEndsItsFlight`. Both fail without the fix.
+
+**The first version failed an independent test.** A loss of 128 frames breaks the series as a second voice does, and so do two links that a router merges. One shift of a fix by 15 m then passed for twins, and a drone that landed just afterwards was declared on its pad. The unexplained steps must now number three, and go on for 1.5 s. See `TestAFixThatShiftsInFlightAfterADropoutIsNoTwin`.

@@ -47,6 +47,8 @@ type drone struct {
 	sequence byte
 	// report is the newest position that may be reported. Its date never goes back.
 	report client.Position
+	// lately has the last few seconds of positions that were beyond doubt.
+	lately []client.Position
 	// doubt is what is wrong with latest.
 	doubt doubt
 
@@ -167,7 +169,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	}
 	if !d.saysArmed || d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND {
 		d.stand = stand{}
-	} else if d.doubt == noDoubt || d.doubt == replaced {
+	} else if d.doubt == noDoubt {
 		d.stand.see(at)
 	}
 	switch {
@@ -184,6 +186,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	d.latest, d.sequence = at, sequence
 	if d.doubt == noDoubt {
 		d.identity.last, d.identity.climbMS, d.identity.takenAt = at, climbMS, now
+		d.remember(at)
 		d.take(at, slow, now)
 	}
 }
@@ -194,7 +197,7 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
 	}
 	switch {
-	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow, now) && !d.strangerFlies(slow, now):
+	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow, now) && !d.strangerFlies(at):
 		return replaced
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
@@ -213,8 +216,16 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 
 // strangerFlies reports whether a stranger has itself shown that it flies. It is then reported,
 // since only reports move a hazard, and it may be the drone with a new battery.
-func (d *drone) strangerFlies(slow bool, now time.Time) bool {
-	return d.armedAt.After(d.identity.strangerAt) && (d.fliesAlone(now) || d.stand.left || !slow && d.saysFlying(now))
+// Being armed is not enough, since a spare can be armed on its pad before it has been asked for its landed state.
+func (d *drone) strangerFlies(at client.Position) bool {
+	i := &d.identity
+	if !d.saysArmed || !d.armedAt.After(i.strangerAt) {
+		i.strangersStand = stand{}
+		return false
+	}
+	i.strangersStand.see(at)
+	saysAloft := d.saysLanded != common.MAV_LANDED_STATE_UNDEFINED && d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND
+	return i.strangersStand.left || saysAloft && d.heard[(&common.MessageExtendedSysState{}).GetID()].last.After(i.strangerAt)
 }
 
 // take moves the drone to a position that is beyond doubt.

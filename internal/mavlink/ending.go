@@ -100,9 +100,10 @@ func (e *escort) follow(ctx context.Context) (over bool) {
 	next := e.next
 	e.mu.Unlock()
 	switch {
-	case next != "":
-		e.say("the drone has gone on to flight " + next)
+	case next.isSure && e.end(ctx, ""): // That withdraws any hazard which was raised before the two were matched.
+		e.say("the drone has gone on to flight " + next.flight)
 		return true
+	case next.isSure:
 	case isOver(flight, now):
 		if down {
 			e.announceEnd()

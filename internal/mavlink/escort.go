@@ -46,9 +46,8 @@ type escort struct {
 	readAt       time.Time
 	heardAt      time.Time // When the autopilot was last heard.
 	vouchedAt    time.Time // When a position was last sent, and not refused. A node that is down would take no declaration either.
-	next         string    // The other flight that the drone has gone on to, if any.
-	lookedAt     time.Time // When that was last looked for.
-	sentAloft    bool      // Whether the last report was from the air.
+	next         handover
+	lookedAt     time.Time // When the next flight was last looked for.
 	endSent      time.Time // An end may take effect even if it got no answer.
 }
 
@@ -97,13 +96,11 @@ func (e *escort) hear(f frame.Frame) {
 func (e *escort) report(ctx context.Context) {
 	e.lookForNextFlight(ctx)
 	e.mu.Lock()
-	at := e.drone.report
-	isDue := e.next == "" && at.Time.After(e.reported) && timely(at.Time, time.Now())
-	if isDue {
-		e.sentAloft = at.Status == client.StatusAirborne
-	}
+	at, now := e.drone.report, time.Now()
+	// After its plan, a drone that is reported from the air gets a hazard.
+	isNeedless := at.Status == client.StatusAirborne && hasRunOut(e.flight, now) && (e.next.flight != "" || !e.drone.mayBeLeaving(now))
 	e.mu.Unlock()
-	if !isDue {
+	if isNeedless || !at.Time.After(e.reported) || !timely(at.Time, now) {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)

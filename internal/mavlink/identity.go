@@ -32,6 +32,8 @@ type identity struct {
 	// stranger is the boot time of the latest autopilot that first showed itself away from where the drone was lost.
 	// strangerAt is when it did. Words that were heard before then may be the lost drone's.
 	stranger, strangerAt time.Time
+	// strangersStand is where it has stood since it was armed.
+	strangersStand stand
 	// mayBeSwapped is whether a stranger or a twin may have been reported. The drone that was lost may then be in the air still.
 	mayBeSwapped bool
 	// leapedTo is where a position last came from that the flight's drone could not have reached.

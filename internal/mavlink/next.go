@@ -5,60 +5,106 @@ package mavlink
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
 )
 
 const (
-	// Two reports are of one drone if they are within sameTime, and within sameSpotM beyond what it flies in between.
-	sameTime, sameSpotM = 3 * time.Second, 5
+	// heardLately is how old another flight's report may be, and still stand for the drone.
+	heardLately = 3 * time.Second
+	// Two escorts give one frame the very same point. They date it within sameDate, and the node's height is within sameHeightM.
+	samePointM, sameDate, sameHeightM = 0.05, 2 * clockJitter, 3
+	// togetherM is how far another flight's reports must follow the drone, before they are trusted to go on doing so.
+	togetherM = 20
 	// lookFor is the longest that the search holds up a report. If it fails, the drone is reported.
 	lookFor = 2 * time.Second
 )
 
-// lookForNextFlight notes whether a closed flight's drone is armed for another flight, until it is reported from the air.
+// handover is what is known of another flight that reports the drone. The zero value is none.
+type handover struct {
+	flight string
+	// from is where that flight was first seen to, and isSure is whether it has since followed the drone away from there.
+	from   client.Position
+	isSure bool
+}
+
+// lookForNextFlight finds out whether a drone that leaves after its plan is being reported to another flight.
 func (e *escort) lookForNextFlight(ctx context.Context) {
 	e.mu.Lock()
-	at := e.drone.report
-	wanted := isClosed(e.flight) && e.next == "" && !e.sentAloft && e.drone.mayBeLeaving(time.Now())
+	now, lately := time.Now(), slices.Clone(e.drone.lately)
+	wanted := hasRunOut(e.flight, now) && !e.next.isSure && e.drone.mayBeLeaving(now)
 	e.mu.Unlock()
 	if !wanted {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookFor)
 	defer cancel()
-	next := e.flightThatReports(ctx, at)
+	flight, at := e.flightThatReports(ctx, lately)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.next, e.lookedAt = next, time.Now()
+	if e.lookedAt = time.Now(); flight == "" || flight != e.next.flight {
+		e.next = handover{flight: flight, from: at}
+	}
+	e.next.isSure = flight != "" && apartM(e.next.from, at) >= togetherM
 }
 
-// flightThatReports returns the id of a live flight whose own latest report is of this drone, or nothing.
-func (e *escort) flightThatReports(ctx context.Context, at client.Position) string {
-	if !timely(at.Time, time.Now()) {
-		return ""
+// flightThatReports returns another live flight whose latest report is one of some positions, and that position.
+func (e *escort) flightThatReports(ctx context.Context, lately []client.Position) (string, client.Position) {
+	if len(lately) == 0 {
+		return "", client.Position{}
 	}
+	here := lately[len(lately)-1]
 	for flight, err := range e.provider.LiveFlights(ctx) {
 		if err != nil {
 			break
 		}
-		isThere := slices.ContainsFunc(flight.Volumes, func(v client.Volume) bool { return covers(v, at.Point) })
-		if flight.State == client.StateAccepted || !isThere {
+		// At a hub many flights have the pad, but few have it now.
+		isThere := slices.ContainsFunc(flight.Volumes, func(v client.Volume) bool {
+			return v.Start.Sub(here.Time) <= heardLately && here.Time.Sub(v.End) <= heardLately && covers(v, here.Point)
+		})
+		if flight.ID == e.id || flight.State == client.StateAccepted || !isThere {
 			continue
 		}
-		if other, err := e.provider.Position(ctx, flight.ID); err == nil {
-			between := at.Time.Sub(other.Time).Abs()
-			if between <= sameTime && distanceM(at.Point, other.Point) <= sameSpotM+*at.SpeedMS*between.Seconds() {
-				return flight.ID
-			}
+		other, err := e.provider.Position(ctx, flight.ID)
+		if err != nil || time.Since(other.Time) > maxAge {
+			continue
+		}
+		if i := slices.IndexFunc(lately, func(at client.Position) bool { return isAnswerFor(*other, at) }); i >= 0 {
+			return flight.ID, lately[i]
 		}
 	}
-	return ""
+	return "", client.Position{}
 }
 
-func (d *drone) mayBeLeaving(now time.Time) bool { return d.saysArmed || d.mayBeAloft(now) }
+// isAnswerFor reports whether a position that a node gives, above the ellipsoid, is one that was heard, above the sea.
+func isAnswerFor(answer, heard client.Position) bool {
+	if answer.Time.Sub(heard.Time).Abs() > sameDate || distanceM(answer.Point, heard.Point) > samePointM {
+		return false
+	}
+	sea, _ := new(heights.Site).Level(client.AboveSeaLevel, &geo.Volume{Center: lngLat(heard.Point), RadiusM: 1})
+	return math.Abs(answer.AltitudeM-sea.LowM-heard.AltitudeM) <= sameHeightM
+}
+
+// remember keeps the positions that another escort may have reported last.
+func (d *drone) remember(at client.Position) {
+	d.lately = append(slices.DeleteFunc(d.lately, func(old client.Position) bool { return at.Time.Sub(old.Time).Abs() > heardLately }), at)
+}
+
+// mayBeLeaving is false for a drone that has landed and is disarmed, even while a reboot leaves its ground unproved.
+func (d *drone) mayBeLeaving(now time.Time) bool {
+	rests := d.stage >= touchedDown && !d.saysFlying(now) && now.Sub(d.armedAt) > patience
+	return d.saysArmed || d.mayBeAloft(now) && !rests
+}
+
+// hasRunOut reports whether a flight is closed, or may have closed since it was read.
+func hasRunOut(flight *client.Flight, now time.Time) bool {
+	return isClosed(flight) || now.After(endOf(flight.Volumes))
+}
 
 func isClosed(flight *client.Flight) bool {
 	return flight.State == client.StateEnded || flight.State == client.StateCancelled

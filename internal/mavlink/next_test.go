@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
 )
 
 // expire flies a plan to its far pad, and lets it run out there.
@@ -29,24 +31,75 @@ func TestThePilotIsToldThatAPlanHasRunOutBeforeTakingOff(t *testing.T) {
 	})
 }
 
+// reportsAsWell has another flight report a second behind, from where the drone was and then somewhat off.
+func (r *rig) reportsAsWell(off func(truth) truth) {
+	sea, _ := new(heights.Site).Level(client.AboveSeaLevel, &geo.Volume{Center: lngLat(north(100)), RadiusM: 1})
+	r.others = map[string]func() client.Position{"other": func() client.Position {
+		date := time.Now().Truncate(step).Add(-time.Second)
+		at := off(r.history[date.UnixMilli()])
+		return client.Position{Point: north(at.northM), AltitudeM: sea.LowM + padM + at.upM, Time: date}
+	}}
+}
+
 func TestADroneIsLeftToItsNextFlightOnlyIfThatReportsIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		awayM  float64
-		age    time.Duration
-		isNext bool
-	}{"its next flight": {0, time.Second, true}, "a neighbour": {10, time.Second, false}, "one that left earlier": {0, 10 * time.Second, false}} {
+	for name, off := range map[string]func(truth) truth{
+		"its next flight":       func(at truth) truth { return at },
+		"one beside it":         func(at truth) truth { return truth{at.northM + 2, at.upM} },
+		"one overhead":          func(at truth) truth { return truth{at.northM, at.upM + 80} },
+		"one that stays behind": func(at truth) truth { return truth{northM: at.northM} },
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
 				r.expire()
-				r.others = map[string]func() client.Position{"other": func() client.Position {
-					return client.Position{Point: north(r.northM + c.awayM), Time: time.Now().Add(-c.age)}
-				}}
+				r.reportsAsWell(off)
 				r.texts = nil
 				r.takeOff()
-				require.Equal(r, c.isNext, r.last().Status == client.StatusGround)
-				require.Equal(r, c.isNext, len(r.texts) == 0, r.texts)
-				require.Equal(r, c.isNext, r.finished)
+				r.stay(5)
+				isNext := name == "its next flight"
+				require.Equal(r, isNext, r.last().Status == client.StatusGround)
+				require.Equal(r, isNext, len(r.texts) == 0, r.texts)
+				require.Equal(r, isNext, r.finished)
 			})
 		})
 	}
+}
+
+func TestANextFlightThatLeavesAsThePlanEndsGetsNoHazard(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.flight.Volumes = []client.Volume{over(0, 0, 80), over(100, 0, 90)}
+		r.run(Bridge{})
+		r.trip(10, 0)
+		r.stay(int(time.Until(endOf(r.flight.Volumes)).Seconds()) - 3)
+		r.reportsAsWell(func(at truth) truth { return at })
+		r.takeOff()
+		require.Equal(r, client.StatusGround, r.last().Status)
+	})
+}
+
+func TestFlightsThatHaveThePadLaterAreNotRead(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.reportsAsWell(func(at truth) truth { return at })
+		read := 0
+		r.othersStart, r.others["later"] = map[string]int{"later": 600}, func() client.Position {
+			read++
+			return client.Position{}
+		}
+		r.takeOff()
+		require.Zero(r, read)
+		require.Equal(r, client.StatusGround, r.last().Status)
+	})
+}
+
+func TestANewBatteryAfterThePlanRaisesNoHazard(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.sleep(time.Minute)
+		r.booted, r.reports, r.texts = time.Now(), nil, nil
+		r.stay(10)
+		require.Empty(r, r.texts)
+		for _, at := range r.reports {
+			require.Equal(r, client.StatusGround, at.Status)
+		}
+	})
 }

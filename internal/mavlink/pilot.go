@@ -25,11 +25,11 @@ var stateWarnings = map[string]string{
 func (e *escort) warnings(now time.Time) []string {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.next != "" {
+	if e.next.flight != "" {
 		return nil
 	}
 	if e.flight.State == client.StateEnded {
-		hasNoNext := e.sentAloft || now.Sub(e.lookedAt) <= patience
+		hasNoNext := now.Sub(e.lookedAt) <= 2*patience
 		if e.heardAt.IsZero() || hasNoNext && e.drone.mayBeLeaving(now) {
 			return []string{"flight has ended, no clearance"}
 		}

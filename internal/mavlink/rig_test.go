@@ -72,6 +72,8 @@ type rig struct {
 	declarations int
 	// others has where each of the operator's other flights reports.
 	others map[string]func() client.Position
+	// othersStart has the second at which each gets the pad, if that is not zero.
+	othersStart map[string]int
 	// beforeEnd runs while an end is on its way.
 	beforeEnd func()
 }
@@ -253,7 +255,7 @@ func (r *rig) LiveFlights(ctx context.Context) iter.Seq2[client.Flight, error] {
 		var ids []string
 		_, err := r.call(ctx, func() { ids = slices.Sorted(maps.Keys(r.others)) })
 		for _, id := range ids {
-			if !yield(client.Flight{ID: id, State: client.StateActivated, Volumes: []client.Volume{over(0, 0, 900), over(100, 0, 900)}}, err) {
+			if !yield(client.Flight{ID: id, State: client.StateActivated, Volumes: []client.Volume{over(100, r.othersStart[id], 900)}}, err) {
 				return
 			}
 		}

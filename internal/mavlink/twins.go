@@ -36,6 +36,7 @@ type twins struct {
 	turns  [3]time.Time
 	second secondClock
 	frames series
+	steps  steps
 	// jitter is the most that dates have moved the boot, while the time since boot kept pace.
 	jitter time.Duration
 }
@@ -107,9 +108,27 @@ func (t *twins) compare(a, b client.Position, flying bool, now time.Time) {
 		t.apartAt, t.left = now, b.Point
 	}
 	inTwoPlaces := between <= time.Second && isUnexplained(a, b)
-	if inTwoPlaces && (t.armedByTurns(now) || flying && t.twoVoices(now)) {
+	if !inTwoPlaces {
+		return
+	}
+	if lasting := t.steps.add(now); t.armedByTurns(now) || flying && lasting && t.twoVoices(now) {
 		t.show(now)
 	}
+}
+
+// steps is a run of unexplained steps between positions. A fix that shifts makes one, and a glitch two.
+type steps struct {
+	first, last time.Time
+	count       int
+}
+
+// add reports whether the run has gone on for longer than one drone's can, even on links that overtake each other.
+func (s *steps) add(now time.Time) (lasting bool) {
+	if now.Sub(s.last) > maxGap {
+		*s = steps{first: now}
+	}
+	s.last, s.count = now, s.count+1
+	return s.count > 2 && now.Sub(s.first) >= overtakenFor
 }
 
 // isUnexplained reports whether two positions are further apart than their speeds allow.

@@ -158,6 +158,21 @@ func TestATwinInTheAirIsNotReportedWhileBothAreHeard(t *testing.T) {
 	}
 }
 
+func TestAFixThatShiftsInFlightAfterADropoutIsNoTwin(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{Landings: 1})
+		r.takeOff()
+		r.move(33, 10, 0)
+		r.sequence += 175 // Those frames are lost.
+		r.stay(2)
+		r.northM += 25
+		r.land()
+		r.stay(20)
+		require.Zero(r, r.declarations)
+		require.Equal(r, 1, r.ends)
+	})
+}
+
 // twinAt is a drone that booted with the rig's, and is in the air.
 func (r *rig) twinAt(northM float64) *rig {
 	return &rig{truth: truth{northM: northM, upM: 30}, armed: true, booted: r.booted}
@@ -191,6 +206,12 @@ func TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone(t *testing.T) {
 				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
 			}
 			r.stay(1)
+			r.mend()
+		},
+		"armed before it gives its landed state": func(r *rig) {
+			r.armed, r.alter = true, losing[*common.MessageExtendedSysState]
+			r.stay(8)
+			r.armed = false
 			r.mend()
 		},
 		"armed with an unsteady height": func(r *rig) {
