@@ -6,6 +6,6 @@
 
 **Cause.** Nobody knows what a dead node drew on its standing hold, so the hold counts until it lapses. Its record has no date, and a node that starts counts its life from then.
 
-**What would fix it.** A date in pool time would end the longer wait, but pool time can leap, and a hold that lapses early lets filings pass the limit. Ending the whole wait needs a fence for all of one node's commands. Neither has been built.
+**What would fix it.** The longer wait [is fixed](bug-restart-prolongs-a-dead-hold.md). Ending the whole wait needs a fence for all of one node's commands, which has not been built.
 
 **Test.** `TestKnownIssueADeadNodesHoldRefusesFilingsNearALimit`.

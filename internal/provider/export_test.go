@@ -39,3 +39,14 @@ func (p *Provider) ForgetPositions() { p.positions.keep(func(index.ID) bool { re
 
 // TrackerWork returns the counted work of all searches by a tracker that is turned by hand.
 func (p *Provider) TrackerWork() int64 { return int64(p.tracker.worked) }
+
+// SlowSearchesBegunBy counts the slow searches that some turns by hand begin, while it lets none of them end.
+func (p *Provider) SlowSearchesBegunBy(turns func()) (begun int) {
+	p.tracker.slow.turn.Lock()
+	defer p.tracker.slow.turn.Unlock()
+	turns()
+	for _, queue := range p.tracker.slow.queues {
+		begun += int(queue.underWay.Load())
+	}
+	return begun
+}

@@ -102,3 +102,19 @@ func TestAWaitForSomeFlightsIsNoWaitForTheRestOfTheirSwarm(t *testing.T) {
 		require.Less(w, len(a.News.IDs()), drones/4)
 	})
 }
+
+func TestASwarmHasOnlyAFewSlowSearchesUnderWay(t *testing.T) {
+	provider.MissEveryDeadline(t)
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.stopTrackers("alpha-1", "bravo-1", "charlie-1")
+		w.swarm(a, operator, 40)
+		turn := a.TrackByHand(w.T)
+		begun := a.SlowSearchesBegunBy(func() {
+			for range 100 {
+				turn()
+			}
+		})
+		require.Equal(w, 4, begun)
+	})
+}
