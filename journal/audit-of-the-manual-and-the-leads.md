@@ -50,3 +50,4 @@ The 48 have [a table of their own](weakened-promises.md). Every test there exist
 | Clients: two credentials, `Restore`, `Refused`, a full page | Fixed | [The issue is a named call](bug-repeated-issue-outlives-a-revocation.md); [three outcomes](bug-clients-misstate-three-outcomes.md); `TestAFullPageArrivesOverAThinLinkButATrickleIsLeft` |
 | A webhook's `sequence` | Fixed | `TestAWebhookThatIsMadeAgainIsHeardAlthoughTimeWasSetBack` |
 | A key in a URL; an offline `.plan` | No bug | [The reasons](leads-that-showed-no-bug.md) |
+| The console after a rival returns | Fixed | [Run in Chromium](bug-old-checkpoints-hide-agreement.md), with and without the fix |

@@ -13,3 +13,5 @@ A first try, which watched a mirror that had never had a seat, showed nothing. W
 **Cost.** None.
 
 **Test.** `TestOldCheckpointsHideNobodysAgreement`.
+
+**In a browser.** Chromium watched all three nodes of one provider while a rival was killed for six minutes and started again. The page was made to ask every 50 ms. With the fix taken out, a mirror that had once had the seat said for 1.2 s that it heard none of the other four. With it, each banner named only that rival, and then went. At the usual pace of one second, one run showed nothing even with the fix taken out. The run takes seven minutes, so it was not kept as a test.
