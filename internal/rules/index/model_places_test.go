@@ -76,12 +76,14 @@ func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
 	}
 	rest := withoutPast(e.Plan, now)
 	flags := m.overlapping(e.ID, rest, func(o *Entry) bool { return o.Kind != Reservation || o.Priority >= e.Priority })
-	withPad := e.Plan
+	withPad, pad := e.Plan, e.Plan.Box(firstVolume(e.Plan))
 	if e.cutPad != nil {
-		withPad = plan(append(e.cutPad.Volumes(), e.Plan.Volumes()...)...)
+		withPad, pad = plan(append(e.cutPad.Volumes(), e.Plan.Volumes()...)...), e.cutPad.Box(0)
 	}
-	if !e.hasLeftItsPad() {
-		flags = append(flags, m.overMissedPad(p, e.ID, withPad)...)
+	isBack := e.landing.dated != 0 && pad.Meets(e.landing.box().Grown(100))
+	if e.heard == 0 || isBack {
+		begins, _ := e.Plan.Span()
+		flags = append(flags, m.overMissedPad(p, e.ID, withPad, max(now, begins))...)
 	}
 	drones := slices.ContainsFunc(m.drones(p, e.ID), func(o *Entry) bool { return bruteOverlap(rest, o.Plan) })
 	require.Equal(t, len(flags) > 0 || drones, v.Outcome == Refused)

@@ -103,16 +103,16 @@ func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
 	if c.Source != FromFlight || p.Get(c.ID).mayHaveLeft(p.Present()) {
 		return nil
 	}
-	return m.overMissedPad(p, c.ID, whole)
+	return m.overMissedPad(p, c.ID, whole, p.Now())
 }
 
-func (m model) overMissedPad(p pool, self ID, whole *geo.Plan) []*Entry {
+func (m model) overMissedPad(p pool, self ID, whole *geo.Plan, leaves int64) []*Entry {
 	first := whole.Volume(firstVolume(whole))
 	if p.PoolVersion() < 5 || first.End > p.Now() || !isSmall(whole, firstVolume(whole)) {
 		return nil
 	}
 	first, _ = firstPad(whole, nil, p.Now())
-	first.Start, first.End = p.Now(), p.Present()+1
+	first.Start, first.End = leaves, max(leaves, p.Present())+1
 	return m.overlapping(self, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
 }
 
@@ -146,11 +146,10 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	slices.Sort(tries)
 	v := &Verdict{WindowFull: window > 0, Delay: missed}
 	for _, delay := range slices.Compact(tries) {
-		if _, end := c.Plan.Span(); end <= now {
+		if _, end := c.Plan.Span(); end+missed <= now {
 			break
 		}
-		rest := withoutPast(c.Plan.Shift(delay), now)
-		if least <= delay && delay <= window && len(m.blockers(c, rest)) == 0 {
+		if least <= delay && delay <= window && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}

@@ -107,8 +107,12 @@ func TestAMoveThatANotifierMissesIsPostedForBothAreas(t *testing.T) {
 			for len(told) < len(both) { // The first post may leave before the second area has been worked out.
 				post := uss.post(t)
 				require.EqualValues(t, 2, post.Get("operational_intent.reference.version").Int())
-				for _, id := range post.Get("subscriptions.#.subscription_id").Array() {
+				require.Equal(t, e.ID.String(), post.Get("operational_intent_id").Str)
+				named := post.Get("subscriptions.#.subscription_id").Array()
+				require.Contains(t, []int{1, len(both)}, len(named))
+				for i, id := range named {
 					require.Contains(t, both, id.Str)
+					require.False(t, i > 0 && id.Str == named[i-1].Str, "a post names a subscription twice")
 					told[id.Str] = true
 				}
 			}
