@@ -14,7 +14,7 @@ A flag is also missed if every node skips it by a snapshot. The minutes of histo
 
 **Cost.** While a node catches up, each such entry costs a search of at most 2 ms, or 0.2 ms for a hazard. A search that runs out notes nothing more. The spans cost the book up to four writes of 19 bytes a second, while the index changes. For 3 s after a node has caught up, a timeline may wait for a sibling's span.
 
-**Test.** `TestAFlagThatCameAndWentDuringAnOutageIsShown`, `TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown`, `TestAFlagThatEveryNodeSkipsByASnapshotIsUnrecorded` and `TestWhatASiblingHasSeenIsNotUnrecorded`. Fault runs used to refuse an `unrecorded` where no change of the flight was missing. They now allow it if a node of its provider was killed, or loaded a snapshot, after the filing. Unless every node was, it must be gone once the pool has healed: `TestUnrecordedMayLastOnlyIfEveryNodeWasInterrupted`.
+**Test.** `TestAFlagThatCameAndWentDuringAnOutageIsShown`, `TestEachMoveOfACauseOverAFlightDuringAnOutageIsShown`, `TestAFlagThatEveryNodeSkipsByASnapshotIsUnrecorded` and `TestWhatASiblingHasSeenIsNotUnrecorded`. Fault runs used to refuse an `unrecorded` where no change of the flight was missing. They now allow it if a node of its provider was killed, or loaded a snapshot, between the filing and the reading. Unless every node was, it must be gone at each of them once the pool has healed: `TestUnrecordedMayLastOnlyIfEveryNodeWasInterrupted`.
 
 **What is left.** A sibling saves a span only once it is certified, and 5 s late unless it leads the book. Until then one node that has started from a later snapshot says `unrecorded` needlessly. `TestKnownIssueOneNodesSnapshotSaysUnrecordedForAWhile` shows that.
 

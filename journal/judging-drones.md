@@ -53,7 +53,7 @@ The hub of `bench deliveries` was flown for 20 minutes in real time (`--scale 0.
 
 Two fixes had loosened the checker. It took 200 or 409 for any activation after a change, and it did not judge a report from a replaced plan. It now demands 409 under a higher priority unless the drone may be in the air, and 200 if it surely is. A report must conform if the plan of its date held it, and stayed for 2 s more, which allows for a node's wrong clock. It also judges rough reports, heights above a given ground, and a stray's latest report that raises no alarm. Each has a planted fault.
 
-It still cannot place a height above the provider's tiles or the built-in sea level, which the load never sends. Any later report still ends its watch on a position over 5 km from the plan.
+[A later pass](bug-checks-excused-more-than-the-promise.md) narrowed the excuses above, and lists those that remain.
 
 ## Faults that were planted in the product
 

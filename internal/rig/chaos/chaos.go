@@ -230,7 +230,7 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 		r.journal.fail("no progress", "once healed: %v", err)
 	}
 	if r.cluster != nil {
-		r.past.checkUnwatched(ctx, r.cluster.interruptedSince, recoveryLimit)
+		r.past.checkUnwatched(ctx, r.cluster.interruptions, recoveryLimit)
 		r.past.recallOnceHealed(ctx, r.cluster.snapshots())
 		r.cluster.inspect(ctx)
 		r.cluster.awaitRightTime(ctx)

@@ -95,6 +95,8 @@ func (c *cluster) replaceNode(ctx context.Context) {
 	c.start(n)
 }
 
+const retiredSuffix = "-retired-"
+
 func (c *cluster) enrolAgain(ctx context.Context, m *pool.Member, n *pool.Node) error {
 	place, err := placeOf(n)
 	if err != nil {
@@ -109,7 +111,7 @@ func (c *cluster) enrolAgain(ctx context.Context, m *pool.Member, n *pool.Node) 
 		return errors.New("no sibling took its seat")
 	}
 	c.reboot(n)
-	if err := os.Rename(n.Dir, n.Dir+"-retired-"+time.Now().UTC().Format("150405.000")); err != nil { // for its log
+	if err := os.Rename(n.Dir, n.Dir+retiredSuffix+time.Now().UTC().Format("150405.000")); err != nil { // for its log
 		return err
 	}
 	c.noteChange(charterChange{provider: n.Provider})

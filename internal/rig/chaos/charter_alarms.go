@@ -51,7 +51,7 @@ func (c *cluster) mayHaveDropped(n *pool.Node, message string) bool {
 			forked := lost.duringLie || other.duringLie
 			switch {
 			case i == k:
-			case hidden && sameAuthor && c.reloadedSince(n, lost.at), rivals && forked && lost.isNamedIn(message):
+			case hidden && sameAuthor && slices.ContainsFunc(c.reloads(n), lost.at.Before), rivals && forked && lost.isNamedIn(message):
 				return true
 			}
 		}

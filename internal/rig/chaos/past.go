@@ -51,12 +51,11 @@ type past struct {
 	unwatched []unwatched
 }
 
-// unwatched is a timeline that has all its flight's changes, and yet says that some steps may be missing.
+// unwatched is a timeline that says that some steps may be missing.
 type unwatched struct {
 	*provider
 	id, reservation string
-	steps           int // that the flight took
-	filed           time.Time
+	filed, read     time.Time
 }
 
 // record flies flights until stop is closed.
@@ -110,7 +109,7 @@ func (p *past) fly(ctx context.Context) error {
 		}
 		pause(ctx, rand.N(longestVersion))
 	}
-	flown.id, flown.reservation, flown.steps = f.ID, f.Reservation, len(shown)
+	flown.id, flown.reservation = f.ID, f.Reservation
 	return p.checkTimeline(ctx, flown, f, shown, moment{at: volume.Start, area: area, reservation: f.Reservation})
 }
 
@@ -151,11 +150,6 @@ func (p *past) checkTimeline(ctx context.Context, flown unwatched, f *client.Fli
 		if i < 0 || i > 0 && !gap || rest[i].Token != "" && (rest[i].Token != step.Token || rest[i].State != step.State) {
 			return wrong
 		}
-		if i == 0 && gap {
-			p.mu.Lock()
-			p.unwatched = append(p.unwatched, flown)
-			p.mu.Unlock()
-		}
 		if step.At.After(present.at) {
 			last := present
 			last.at = step.At.Add(-time.Microsecond)
@@ -168,14 +162,17 @@ func (p *past) checkTimeline(ctx context.Context, flown unwatched, f *client.Fli
 		return wrong
 	}
 	p.journal.locked(func() { p.journal.timelines++ })
-	if !slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		// Beside clocks that are a day fast, a step may truly say that it was taken by tomorrow. History cannot have that time yet.
-		p.moments = append(p.moments, slices.DeleteFunc(append(moments, present), func(m moment) bool {
-			return m.at.After(time.Now()) && slices.ContainsFunc(steps, func(s client.Step) bool { return s.AtLatest.Equal(m.at) })
-		})...)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
+		flown.read = time.Now()
+		p.unwatched = append(p.unwatched, flown)
+		return nil
 	}
+	// Beside clocks that are a day fast, a step may truly say that it was taken by tomorrow. History cannot have that time yet.
+	p.moments = append(p.moments, slices.DeleteFunc(append(moments, present), func(m moment) bool {
+		return m.at.After(time.Now()) && slices.ContainsFunc(steps, func(s client.Step) bool { return s.AtLatest.Equal(m.at) })
+	})...)
 	return nil
 }
 

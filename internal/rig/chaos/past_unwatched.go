@@ -1,52 +1,70 @@
 package chaos
 
-// This file judges the timelines that say unrecorded although they lack no change.
+// This file judges the timelines that say unrecorded.
 //
-// One node that starts from a snapshot may say so until a sibling has saved what it saw.
+// A node that has started from a snapshot since the filing may say so, until a sibling has saved what it saw.
 // Once the pool has healed, that may last only if every node of the provider was interrupted.
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/admin/pool"
 )
 
-// interruptedSince reports whether a node may have skipped changes, or have forgotten that it saw them.
-func (c *cluster) interruptedSince(node string, at time.Time) (killed bool) {
+// logSlack is how long after it has loaded a snapshot a node may say so.
+const logSlack = 5 * time.Second
+
+// interruptions returns when a node may have skipped changes, or have forgotten that it saw them.
+func (c *cluster) interruptions(node string) []time.Time {
+	n := c.pool.Node(node)
+	retired, err := filepath.Glob(n.Dir + retiredSuffix + "*")
+	c.must(err)
+	times := c.reloads(n)
+	for _, dir := range retired {
+		times = append(times, c.reloads(&pool.Node{Dir: dir})...)
+	}
 	c.journal.locked(func() {
-		killed = slices.ContainsFunc(c.journal.kills, func(kill check.Outage) bool { return kill.Name == node && kill.To.After(at) })
+		for _, kill := range c.journal.kills {
+			if kill.Name == node {
+				times = append(times, kill.To)
+			}
+		}
 	})
-	return killed || c.reloadedSince(c.pool.Node(node), at)
+	return times
 }
 
-func (p *past) checkUnwatched(ctx context.Context, interruptedSince func(node string, at time.Time) bool, patience time.Duration) {
+func (p *past) checkUnwatched(ctx context.Context, interruptions func(node string) []time.Time, patience time.Duration) {
 	for _, u := range p.unwatched {
-		watchers := slices.DeleteFunc(slices.Clone(u.Nodes), func(n client.PoolNode) bool { return interruptedSince(n.Name, u.filed) })
+		explained, watcher := false, ""
+		for _, n := range u.Nodes {
+			since := slices.DeleteFunc(interruptions(n.Name), u.filed.After)
+			explained = explained || slices.ContainsFunc(since, u.read.Add(logSlack).After)
+			if len(since) == 0 {
+				watcher = n.Name
+			}
+		}
 		switch {
-		case len(watchers) == len(u.Nodes):
-			p.journal.fail("timeline", "%s has an unrecorded step, although no node of %s skipped a change", u.reservation, u.ID)
-		case len(watchers) > 0 && !await(ctx, patience, func() bool { return !u.lasts(ctx) }) && ctx.Err() == nil:
-			p.journal.fail("timeline", "%s still has an unrecorded step, although %s saw every change", u.reservation, watchers[0].Name)
+		case !explained:
+			p.journal.fail("timeline", "%s had an unrecorded step, although no node of %s had skipped a change", u.reservation, u.ID)
+		case watcher != "" && !await(ctx, patience, func() bool { return u.isWhole(ctx) }) && ctx.Err() == nil:
+			p.journal.fail("timeline", "%s is still not whole at every node, although %s saw every change", u.reservation, watcher)
 			patience = 0 // The rest have had as long.
 		}
 	}
 }
 
-// lasts reports whether the timeline is seen to have all its flight's steps, and an unrecorded one too.
-func (u unwatched) lasts(ctx context.Context) bool {
-	steps, gap := 0, false
-	for step, err := range u.unrecorded.Timeline(ctx, u.id) {
-		switch {
-		case err != nil:
-			return false
-		case step.Event == "unrecorded":
-			gap = true
-		default:
-			steps++
+// isWhole reports whether each node of the provider shows the timeline with no unrecorded step.
+func (u unwatched) isWhole(ctx context.Context) bool {
+	for node := range u.Nodes {
+		for step, err := range u.unrecorded.At(node).Timeline(ctx, u.id) {
+			if err != nil || step.Event == "unrecorded" {
+				pause(ctx, lookEvery)
+				return false
+			}
 		}
 	}
-	return gap && steps == u.steps
+	return true
 }

@@ -28,11 +28,11 @@ func (c *cluster) snapshots() snapshots {
 	return all
 }
 
-// reloadedSince reports whether a node has fetched a snapshot of the index, or has gone back to its own without a restart.
-func (c *cluster) reloadedSince(n *pool.Node, at time.Time) bool {
+// reloads returns when a node fetched a snapshot of the index, or went back to its own without a restart.
+func (c *cluster) reloads(n *pool.Node) []time.Time {
 	log, err := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
 	c.must(err)
-	return slices.ContainsFunc(slices.Concat(snapshotsIn(log), saidOfIndex(log, "stopped taking part")), at.Before)
+	return slices.Concat(snapshotsIn(log), saidOfIndex(log, "stopped taking part"))
 }
 
 func snapshotsIn(log []byte) []time.Time { return saidOfIndex(log, "fetched a snapshot") }

@@ -5,7 +5,8 @@ package check
 // Take a report from the air that has been answered. Until a report with a later date may have been logged,
 // the flight may have been ended, or five minutes pass, nobody is cleared into that position for the moment
 // of the answer. If the drone's plan does not hold the position, nobody is cleared into it for the next 70 s
-// either. The one exception is a higher priority that overlaps the plan there. Cancelling lands no drone.
+// either. The one exception is a higher priority that overlaps the plan there. Cancelling lands no drone,
+// so the same holds for a report that gets 410 after a cancellation or an expiry.
 
 import (
 	"net/http"
@@ -19,8 +20,6 @@ const (
 	keptAhead = int64(70 * time.Second / time.Microsecond)
 	// No report that is dated mostLead ahead of its sending is taken.
 	mostLead = int64(time.Minute / time.Microsecond)
-	// A position that is over believedM from its plan may be the false one of two, so even a jump from it frees it.
-	believedM = 5000
 	// hazardReach is longer than any hazard lasts, unless it is declared.
 	hazardReach = 3 * keptFor
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
@@ -29,15 +28,24 @@ const (
 
 // judgeDrone checks every position at which a flight's drone was known to be in the air. Its reports are in the order of their dates.
 func (w *worker) judgeDrone(f *flight) {
-	ended, watched := f.mayEndFrom(), 0
+	ended, watched, onTrack := f.mayEndFrom(), 0, w.onTrack(f)
+	trail := w.trailOf(f)
 	for i, r := range f.reports {
-		if !r.Answered || !r.placesDrone() {
+		if !r.placesDrone() || !r.Answered && !trail.takes(r) {
 			continue
 		}
-		known := span{r.Done, r.supersededFrom(f.reports[i+1:], min(ended, r.Sent+keptFor), !w.nearPlan(f, r))}
+		slackM := float64(jumpM)
+		if i >= onTrack {
+			slackM = w.slackM(f, r)
+		}
+		known := span{r.Done, r.supersededFrom(f.reports[i+1:], min(ended, r.Sent+keptFor), slackM)}
 		if known.from < known.to {
 			watched++
+			trail.hear(r)
 			w.judgeIntruders(f, r, known)
+		}
+		if r.Answered {
+			w.judgeExpiry(f, i, slackM)
 		}
 	}
 	if watched > 0 {
@@ -57,32 +65,6 @@ func (f *flight) mayEndFrom() int64 {
 	return ended
 }
 
-// supersededFrom returns when the first report that can free r's position was sent, or limit if that is sooner.
-// The others are in the order of their dates.
-func (r *report) supersededFrom(others []*report, limit int64, isFar bool) int64 {
-	for _, other := range others {
-		if other.Dated > limit+mostLead {
-			break
-		}
-		if isLater := other.Sent < limit && other.Dated > r.Dated; isLater && (isFar || other.mayFollow(r)) {
-			limit = other.Sent
-		}
-	}
-	return limit
-}
-
-// nearPlan reports whether a drone was within reach of each plan that its flight can have had when it reported.
-func (w *worker) nearPlan(f *flight, r *report) bool {
-	if r.Conforming {
-		return true
-	}
-	around := r.widened(believedM)
-	w.probe.aim(newSolid(&around, nil))
-	return !slices.ContainsFunc(f.states, func(s *state) bool {
-		return s.plan != nil && s.possible(r.span()) && w.probe.meetsAny(s) != overlapping
-	})
-}
-
 // judgeIntruders checks the versions of other flights that were cleared while a drone was known to be at a position.
 func (w *worker) judgeIntruders(f *flight, r *report, known span) {
 	w.probe.aim(newSolid(&r.At, nil))
@@ -92,7 +74,9 @@ func (w *worker) judgeIntruders(f *flight, r *report, known span) {
 	for _, it := range met {
 		s := w.states[it.state]
 		cleared := s.flight != f && s.version() && known.from < s.earliest && s.firstSeen < known.to
-		if v := s.plan.all[it.volume]; cleared && w.probe.meetsInSpace(v) == overlapping && w.intrudes(f, s, v) {
+		v := s.plan.all[it.volume]
+		holdsDrone := v.FloorM <= r.At.FloorM && r.At.CeilingM <= v.CeilingM && w.probe.meetsInSpace(v) == overlapping
+		if cleared && holdsDrone && w.intrudes(f, s, v) {
 			w.broke(KeepsSky, "token %s of %v\nwas cleared for %v at the drone that had reported (%v), of %v",
 				s.token, s.flight.later(s.firstSeen), span{v.Start + s.delay, v.End + s.delay}, r, f.later(s.firstSeen))
 		}
@@ -178,7 +162,7 @@ func (w *worker) mayBeObstructed(p *solids) bool {
 			return false
 		}
 		around := r.widened(hazardReachM)
-		around.FloorM, around.CeilingM = r.At.FloorM-hazardReachM/10, r.At.FloorM+hazardReachM/10
+		around.FloorM, around.CeilingM = r.At.FloorM-hazardReachM/10, r.At.CeilingM+hazardReachM/10
 		w.probe.aim(newSolid(&around, nil))
 		return w.probe.meetsAny(&state{plan: p}) != apart
 	})

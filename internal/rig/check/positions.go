@@ -5,6 +5,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 const (
 	// noHeightM, like the point 0, 0, says that a drone has no fix.
 	noHeightM = -1000
-	// A report cannot be true if it is further from another than jumpM, and jumpMS for each second between them.
-	jumpM, jumpMS = 3000, 250
+	// Sea level and the ground lie between these heights everywhere.
+	lowestSeaM, highestSeaM, lowestGroundM, highestGroundM = -110, 90, -600, 9000
 	// punctual is the age up to which a report tells how its flight stands now.
 	punctual = int64(5 * time.Second / time.Microsecond)
 )
@@ -25,7 +26,7 @@ type report struct {
 	Caller
 	Raw        bool // ID is a reservation's id
 	ID         string
-	At         volume // the drone, as a point at all times
+	At         volume // the drone, as a point at all times, or as a column if it is Unplaced
 	Sent, Done int64
 	Dated      int64 // by its sender
 	Grounded   bool
@@ -36,8 +37,13 @@ type report struct {
 	Answered, Conforming bool
 	// Nominal says that the answer called the flight activated.
 	Nominal bool
+	// Gone says that it got 410.
+	Gone bool
 	// Again says that another share has it too, and counts it.
 	Again bool
+
+	// setAside says that it got a verdict in a fork, and toldAlarm that this called the flight off nominal.
+	setAside, toldAlarm bool
 }
 
 func parseReport(c *call, request []byte, answer gjson.Result) *report {
@@ -45,6 +51,7 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 	r := &report{
 		Caller: c.Caller, Raw: c.Raw, ID: c.ID, Sent: c.Sent, Done: c.Done, Dated: c.Sent,
 		Answered: c.success(), Conforming: answer.Get("conforming").Bool(), Nominal: answer.Get("state").Str == stateActivated,
+		Gone: c.Status == http.StatusGone,
 	}
 	var point []float64
 	var altitudeM, surfaceM float64
@@ -75,7 +82,13 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 	r.NoFix = altitudeM == noHeightM || point[0] == 0 && point[1] == 0
 	needsTiles, needsGeoid := aboveGround && !groundGiven, aboveSea && !seaGiven
 	r.Unplaced = needsTiles || needsGeoid
-	r.At = volume{point, sizeM, altitudeM + surfaceM, math.Nextafter(altitudeM+surfaceM, math.Inf(1)), always, forever}
+	lowM, highM := altitudeM+surfaceM, altitudeM+surfaceM
+	if needsTiles {
+		lowM, highM = lowM+lowestGroundM, highM+highestGroundM
+	} else if needsGeoid {
+		lowM, highM = lowM+lowestSeaM, highM+highestSeaM
+	}
+	r.At = volume{point, sizeM, lowM, math.Nextafter(highM, math.Inf(1)), always, forever}
 	return r
 }
 
@@ -87,20 +100,11 @@ func (r *report) String() string {
 }
 
 // placesDrone reports whether the report says that its drone is in the air at r.At.
-func (r *report) placesDrone() bool { return !r.Grounded && !r.NoFix && !r.Unplaced }
+func (r *report) placesDrone() bool { return !r.Grounded && !r.NoFix }
 
 // widened returns a circle round the drone, at all heights and times.
 func (r *report) widened(radiusM float64) volume {
 	return volume{r.At.Outline, radiusM, math.Inf(-1), math.Inf(1), always, forever}
-}
-
-// mayFollow reports whether r can be true of a drone that was where an earlier report says.
-func (r *report) mayFollow(earlier *report) bool {
-	return !r.NoFix && r.apartM(earlier) <= jumpM+jumpMS*float64(r.Dated-earlier.Dated)/1e6
-}
-
-func (r *report) apartM(other *report) float64 {
-	return math.Hypot(distanceM(newSolid(&r.At, nil).points[0], newSolid(&other.At, nil).points[0]), r.At.FloorM-other.At.FloorM)
 }
 
 // judgeConformance checks the answers to a flight's reports, which are in the order of their dates.

@@ -5,10 +5,9 @@ package check
 // It also knows when a closed pad may refuse a flight whose take-off is over.
 
 import (
+	"math"
 	"net/http"
 	"slices"
-
-	"github.com/golang/geo/r3"
 )
 
 func (w *worker) judgeSecondActivation(f *flight, c *call) {
@@ -91,47 +90,105 @@ func (f *flight) hasSurelyLeft(c *call, reached int64) bool {
 
 // closesMissedPad reports whether a listed restriction may refuse a filing or a change, by being over the pad where it has missed its take-off. f may be nil.
 func (w *worker) closesMissedPad(n uint32, f *flight, p *solids, c *call) bool {
-	return !f.hasSurelyLeft(c, p.pad().End) && w.isOverMissedPad(n, p, 0, c)
+	return !f.hasSurelyLeft(c, p.pad().End) && w.isOverMissedPad(n, missedPad{p, 0, always}, c)
 }
 
 // closesAskedPad is closesMissedPad for an activation. The plan in force may have lost its pad with its past.
 func (w *worker) closesAskedPad(n uint32, f *flight, c *call) bool {
-	if f.hasSurelyFlown(c.Sent) && !f.saidGround(c.Done) && !f.mayBeUndone(c.Done) {
-		return false
-	}
+	hasFlown := f.hasSurelyFlown(c.Sent) && !f.mayBeUndone(c.Done)
 	return slices.ContainsFunc(f.puts(), func(put *call) bool {
-		return put.Sent <= c.Done && slices.ContainsFunc(put.Ask.plans(), func(p *plan) bool {
-			return f.mayHavePadOf(put, p, c.span()) && w.isOverMissedPad(n, prepare(p), put.delay(), c)
+		return put.Sent <= c.Done && slices.ContainsFunc(put.Ask.plans(), func(asked *plan) bool {
+			return slices.ContainsFunc(f.padsOf(put, prepare(asked), c.span()), func(p missedPad) bool {
+				return (!hasFlown || f.mayBeBackOn(p.pad(), c)) && w.isOverMissedPad(n, p, c)
+			})
 		})
 	})
 }
 
-// mayHavePadOf reports whether a flight's pad can be that of a plan which a put offered. Either that plan
-// is in force, or it lost its past and the plan in force begins in one of its volumes.
-func (f *flight) mayHavePadOf(put *call, p *plan, during span) bool {
-	mayBeCut := put.Got == nil && p.start() < during.to+expirySlack
-	if put.Got != nil {
-		granted, _, _ := put.Ask.granted(put.Got)
-		mayBeCut = granted.Asked == p.Shape && granted.cut()
-	}
-	return slices.ContainsFunc(f.states, func(s *state) bool {
-		switch {
-		case s.absent, !s.possible(during):
-			return false
-		case s.plan == nil, s.plan.Asked == p.Shape:
-			return true
-		}
-		return mayBeCut && slices.ContainsFunc(p.Volumes, func(v volume) bool { return slices.Equal(v.Outline, s.plan.pad().Outline) })
+// mayBeBackOn reports whether a drone's last landing, as the pool has it during a call, can be on a pad.
+func (f *flight) mayBeBackOn(pad solid, c *call) bool {
+	return slices.ContainsFunc(f.reports, func(r *report) bool {
+		return r.Grounded && r.Sent <= c.Done && pad.mayHaveLanding(r) && !f.hasHoppedSince(r, c.Sent)
 	})
 }
 
-// isOverMissedPad reports whether a listed restriction may be over the part of a plan's first pad that is over, at the pool time of a call.
-func (w *worker) isOverMissedPad(n uint32, p *solids, delay int64, c *call) bool {
+// hasHoppedSince reports whether the pool had surely taken a flight and another landing, between one landing and a time.
+func (f *flight) hasHoppedSince(landing *report, by int64) bool {
+	follows := func(r, last *report) bool {
+		isInOrder := last.Answered && last.Done < r.Sent && last.Dated < r.Dated
+		return isInOrder && r.Answered && r.stepsFrom(last)
+	}
+	return slices.ContainsFunc(f.reports, func(air *report) bool {
+		return !air.Grounded && follows(air, landing) && slices.ContainsFunc(f.reports, func(next *report) bool {
+			return next.Grounded && next.Done < by && follows(next, air)
+		})
+	})
+}
+
+// missedPad is a plan that begins on a flight's pad. The drone would leave no sooner than leaves.
+type missedPad struct {
+	*solids
+	delay, leaves int64
+}
+
+// padsOf lists the ways in which a flight's pad can be that of a plan which a put offered. Either the plan is in force, or it
+// lost its past and a later plan begins in one of its volumes, with no pad of its own. That plan gives the pad its time.
+func (f *flight) padsOf(put *call, p *solids, during span) (pads []missedPad) {
+	mayBeCut := put.Got == nil && p.start() < during.to+expirySlack
+	if put.Got != nil {
+		granted, _, _ := put.Ask.granted(put.Got)
+		mayBeCut = granted.Asked == p.Shape && granted.cut() && prepare(granted).pad().place() != p.pad().place()
+	}
+	for _, s := range f.states {
+		switch {
+		case s.absent, !s.possible(during):
+		case s.plan == nil, s.mayHavePlan(p, put.delay()):
+			pads = append(pads, missedPad{p, put.delay(), always})
+		case mayBeCut && s.plan.mayKeepPadOf(p):
+			pads = append(pads, missedPad{p.withPadUnder(s.plan, s.delay-put.delay()), put.delay(), s.plan.start() + s.delay})
+		}
+	}
+	return pads
+}
+
+// mayHavePlan reports whether a state can be of a plan that was asked for. A later plan may have the same shape.
+func (s *state) mayHavePlan(asked *solids, delay int64) bool {
+	isAsLate := s.plan.end == asked.end || s.plan.end+s.delay == asked.end+delay
+	return s.plan.Asked == asked.Shape && isAsLate
+}
+
+// mayKeepPadOf reports whether a plan begins in a volume of an earlier one, and not on that one's pad.
+func (p *solids) mayKeepPadOf(earlier *solids) bool {
+	first, pad := p.pad(), earlier.pad()
+	return slices.ContainsFunc(earlier.all, func(v solid) bool {
+		isPad := slices.Equal(v.Outline, pad.Outline)
+		return slices.Equal(v.Outline, first.Outline) && (!isPad || v.FloorM < first.FloorM)
+	})
+}
+
+// withPadUnder returns the plan with the time that a later one gives its pad: that of a volume which begins there, and otherwise over.
+func (p *solids) withPadUnder(later *solids, delay int64) *solids {
+	pad, start := p.pad(), later.start()
+	end := pad.Start + 1
+	for _, v := range slices.Backward(later.all) {
+		if v.Start == start && v.FloorM == pad.FloorM && slices.Equal(v.Outline, pad.Outline) {
+			end = max(pad.Start+1, v.End+delay)
+		}
+	}
+	kept := *p.plan
+	kept.Volumes = slices.Clone(p.Volumes)
+	kept.Volumes[slices.IndexFunc(p.all, func(v solid) bool { return v.volume == pad.volume })].End = end
+	return prepare(&kept)
+}
+
+// isOverMissedPad reports whether a listed restriction may be over the part of a plan's first pad that is over,
+// at the pool time of a call or when its drone would leave, whichever is later.
+func (w *worker) isOverMissedPad(n uint32, p missedPad, c *call) bool {
 	isUngated := !w.options.Version4Until.IsZero() && c.Done < micros(w.options.Version4Until)
 	if c.Raw || isUngated || w.Entries[w.sights[n].entry].Kind != "restriction" {
 		return false
 	}
-	pad := p.pad()
+	pad, delay := p.pad(), p.delay
 	poolTime := span{pad.End + delay, c.Done + expirySlack}
 	if within(w.options.Certifying, "", span{c.Sent - soundTrail, c.Done}) { // Otherwise it may trail by any amount.
 		poolTime.from = max(poolTime.from, c.Sent-soundTrail)
@@ -142,6 +199,7 @@ func (w *worker) isOverMissedPad(n uint32, p *solids, delay int64, c *call) bool
 		if now.Start >= now.End || !slices.Equal(pad.Outline, v.Outline) {
 			return false
 		}
+		now.Start, now.End = max(now.Start, p.leaves), max(now.End, p.leaves+1)
 		w.probe.aim(solid{&now, v.points, v.outline})
 		closed := w.Sightings[n].Plan
 		return closed == nil || w.probe.meetsAny(&state{plan: prepare(closed)}) != apart
@@ -162,7 +220,18 @@ func (c *call) delay() int64 {
 	return c.Got.Delay
 }
 
-func (s solid) mayBePad() bool {
-	isFar := func(corner r3.Vector) bool { return distanceM(s.points[0], corner)+2*s.RadiusM > widestPadM }
-	return !slices.ContainsFunc(s.points, isFar)
+func (s solid) mayBePad() bool { return s.widthM() <= widestPadM }
+
+// mayHaveLanding reports whether a position can count as on a pad. The pool rounds it, and allows 100 m round the pad's box.
+func (s solid) mayHaveLanding(r *report) bool {
+	const slackM = 250
+	return distanceM(s.points[0], newSolid(&r.At, nil).points[0]) <= math.Sqrt2*s.widthM()+slackM
+}
+
+// widthM is at least how far the outline reaches from its first point.
+func (s solid) widthM() (most float64) {
+	for _, corner := range s.points {
+		most = max(most, distanceM(s.points[0], corner))
+	}
+	return most + 2*s.RadiusM
 }

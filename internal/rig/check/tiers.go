@@ -98,27 +98,6 @@ func (s span) meets(other span) bool { return s.from <= other.to && other.from <
 
 func (j *judge) forked(s span) bool { return slices.ContainsFunc(j.forks, s.meets) }
 
-// judgeUndone checks that only what a liar can have undone is called so, and that a flight that nobody closed says why it is gone.
-func (w *worker) judgeUndone(f *flight, c *call) {
-	closed := slices.ContainsFunc(f.calls, func(o *call) bool { return o.closes() && o.Sent <= c.Done })
-	vanished := c.Got.State == stateCancelled && !closed
-	lostAlarm := c.Got.Undone && !vanished && w.mayHaveLostAlarm(f, c.Done)
-	switch {
-	case c.Got.Undone && !f.mayBeUndone(c.Done) && !lostAlarm:
-		w.broke(Assurance, "%v says that an answer was undone, but all were final, of %v", c, f.later(c.Done))
-	case vanished && !c.Got.Undone:
-		w.broke(Assurance, "%v does not say why it is cancelled, of %v", c, f.later(c.Done))
-	}
-}
-
-// mayHaveLostAlarm is whether a report may have been told, during a fork, that a flight was off nominal. A read then
-// shows the flag, although every write was certified.
-func (j *judge) mayHaveLostAlarm(f *flight, by int64) bool {
-	return slices.ContainsFunc(f.reports, func(r *report) bool {
-		return !r.Nominal && r.Sent <= by && j.forked(span{r.Sent, r.Done})
-	})
-}
-
 // certifier names the node whose answer at that time called a token certified. Another may learn of it later.
 func (j *judge) certifier(token string, at int64) string {
 	return j.Calls[slices.IndexFunc(j.Calls, func(c *call) bool { return c.Done == at && c.Got != nil && c.Got.Token == token })].Node
@@ -156,7 +135,10 @@ func (j *judge) setAsideUncertified() {
 	j.Reports = slices.Clone(j.Reports)
 	for i, r := range j.Reports {
 		doubtful := *r
-		doubtful.Answered = r.Answered && !j.forked(span{r.Sent, r.Done})
+		if j.forked(r.span()) {
+			doubtful.Answered, doubtful.Gone, doubtful.setAside = false, false, r.Answered || r.Gone
+			doubtful.toldAlarm = r.Answered && !r.Nominal
+		}
 		j.Reports[i] = &doubtful
 	}
 

@@ -30,8 +30,12 @@ const (
 	cancelsAloft
 	// diverts changes the plan to one that lies above the drone, and then falls silent.
 	diverts
+	// fliesCancelled comes before the first report. It cancels the flight, so only reports that get 410 protect the drone.
+	fliesCancelled
 	mishaps
 )
+
+func (m mishap) cancels() bool { return m == cancelsAloft || m == fliesCancelled }
 
 // silences reports whether the drone sends nothing after its mishap.
 func (m mishap) silences() bool { return m == fallsSilent || m == cancelsAloft || m == diverts }

@@ -47,6 +47,10 @@ type radio struct {
 	flight    *client.Flight
 	custodian string
 	previous  client.Position
+	// aloft is the latest date of an answered report from the air, and landed that of a `ground` which the pool may have.
+	aloft, landed time.Time
+	// cancelled says that the flight's cancellation has been asked for.
+	cancelled bool
 }
 
 // report says where the drone is, and returns the positions that its reports have left it at.
@@ -116,7 +120,7 @@ func (r *radio) repeatEarlierHop(ctx context.Context, at client.Position) {
 
 // race sends two reports at once, and the second of them to the flight's home.
 func (r *radio) race(ctx context.Context, at, other client.Position) {
-	home := radio{Load: r.Load, trip: r.trip, flight: r.flight, custodian: r.trip.home.ID}
+	home := radio{Load: r.Load, trip: r.trip, flight: r.flight, custodian: r.trip.home.ID, cancelled: r.cancelled}
 	var racing sync.WaitGroup
 	racing.Go(func() { home.send(ctx, other) })
 	r.send(ctx, at)
@@ -141,7 +145,7 @@ func (r *radio) sendUntrue(ctx context.Context, last client.Position) {
 	}
 	began := time.Now()
 	_, err := r.deliver(ctx, at)
-	if client.StatusOf(err) == http.StatusBadRequest {
+	if status := client.StatusOf(err); status == http.StatusBadRequest || status == http.StatusGone && r.cancelled {
 		err = nil
 	}
 	r.notes.time("flown: a report that cannot be true", began, r.custodian, err)
@@ -154,11 +158,29 @@ func (r *radio) send(ctx context.Context, at client.Position) {
 	if r.custodian = r.trip.home.ID; err == nil {
 		r.custodian = answer.Custodian
 	}
-	mayHaveExpired := r.trip.habit == hopping && time.Since(r.trip.departure) > r.trip.Length() // It was on the ground as its plan ended.
-	if mayHaveExpired && client.StatusOf(err) == http.StatusGone {
-		err = nil
+	r.notes.time("flown: position report", began, asked, r.weigh(at, err))
+}
+
+// weigh notes what became of a report, and returns its error unless that is to be expected.
+func (r *radio) weigh(at client.Position, err error) error {
+	isGround := at.Status == client.StatusGround
+	switch {
+	case client.StatusOf(err) == http.StatusGone:
+		if r.mayBeClosed() {
+			return nil
+		}
+	case isGround && at.Time.After(r.landed):
+		r.landed = at.Time
+	case !isGround && err == nil && at.Time.After(r.aloft):
+		r.aloft = at.Time
 	}
-	r.notes.time("flown: position report", began, asked, err)
+	return err
+}
+
+// mayBeClosed reports whether the flight has been cancelled, or its plan has ended with the drone on the ground.
+func (r *radio) mayBeClosed() bool {
+	isOver := time.Since(r.trip.departure) > r.trip.Length()
+	return r.cancelled || isOver && r.trip.habit == hopping && r.landed.After(r.aloft)
 }
 
 func (r *radio) deliver(ctx context.Context, at client.Position) (*client.PositionResult, error) {

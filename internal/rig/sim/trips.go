@@ -47,7 +47,7 @@ func (l *Load) fly(ctx context.Context, t trip) {
 	step := func(name string, do func() (*client.Flight, error)) bool {
 		began := time.Now()
 		answer, err := do()
-		if client.Refusal(err) != nil || t.mishap == cancelsAloft && client.StatusOf(err) == http.StatusGone {
+		if client.Refusal(err) != nil || t.mishap.cancels() && client.StatusOf(err) == http.StatusGone {
 			err = nil
 		}
 		l.notes.time("flown: "+name, began, t.home.ID, err)
@@ -77,7 +77,10 @@ func (l *Load) fly(ctx context.Context, t trip) {
 		defer l.dismissRival(ctx, t.rival)
 	}
 	var places []client.Position
-	radio := &radio{Load: l, trip: t, flight: f, custodian: f.Custodian}
+	radio := &radio{Load: l, trip: t, flight: f, custodian: f.Custodian, cancelled: t.mishap == fliesCancelled}
+	if radio.cancelled {
+		step("cancellation", func() (*client.Flight, error) { return t.pilot.Cancel(ctx, t.id) })
+	}
 	for n := 0; time.Since(t.departure)+t.reportEvery < t.landAfter; n++ {
 		if !pause(ctx, t.reportEvery) {
 			return
