@@ -11,3 +11,5 @@
 **Cost.** Reads wait for the fourth holder, as writes do.
 
 **Test.** `TestUnderCertifiedOnlyNoReadShowsWhatWaitsBeforeAMove`, and `feed.TestAnOpenStreamGetsNoChangeBeforeItMayBeShown`.
+
+**An independent test found two more ways out.** With a vacant seat and a claimant that died, F3548 posts and the custody stream still told of entries that only three held. Both followed the applied index, and not the feed. They now wait by the feed's rule, which is written once as `provider.AwaitShown`. A post that waits for 30 s is owed, and a custody stream that waits for 5 s ends. Without `certified_only` the cost is one look at the charter. See `TestUnderCertifiedOnlyNothingIsPostedBeforeItIsCertified` and `TestUnderCertifiedOnlyACustodyStreamShowsNothingUncertified`, which fail without the fix.

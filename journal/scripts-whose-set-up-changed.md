@@ -12,6 +12,7 @@ A copy of each, changed as the table says, passes with its trigger and without i
 | `new-edition-resyncs-every-stream` | The same | Names it | `TestABurstOfLargePlansFarAwayCostsNoReaderAResync` |
 | `import-retried-after-429-undoes-a-change-by-hand`, and the control of `late-keyed-lift-undoes-a-newer-edition` | The same, and a change by hand must name the zone's token | Names both | See [its page](bug-late-change-by-hand-undoes-an-edition.md) |
 | `restore-revives-a-revoked-pass` | It confirms a revoked credential after a restore, which is now refused | Reads the pass before the revocation, and demands 401 for the credential too | `TestACredentialThatWasRevokedSinceItsBackupCannotBeConfirmed` |
+| `restore-hides-backed-up-limits` | It changes an operator before the restore, which now gets 503 | Demands that 503, and makes the change afterwards | `TestAClosedBookRefusesEveryCallerOnEveryRoute` |
 | `activated-flight-gets-no-news-after-a-crash`, `unanswered-filings-never-count-against-the-limit` | They need a flight that is cleared with no name, and [the name is now saved first](name-before-commit.md) | Leaves out that demand. No such flight is cleared | `TestAFilingWhoseHoldIsSavedAndWhoseDraftIsNotTakesNoSky` |
 | `bridge-ends-a-plan-that-it-never-read`, `slow-fixes-keep-a-landed-drone-airborne` | They expect the bridge to end a flight, which it [no longer guesses](last-landing.md) | Gives `--landings 1` | `TestAChangedPlanIsNotEnded`, `TestSlowFixesAreAskedForAndUndoNoLanding` |
 

@@ -126,10 +126,7 @@ func (n *node) openIndex() (err error) {
 	// The feed watches the log's replay, so that readers can resume across a restart.
 	log := new(struct{ *replica.Replica })
 	awaitShown := func(ctx context.Context, cursor uint64) error {
-		if !n.index.Charter().CertifiedOnly {
-			return nil
-		}
-		return log.AwaitCertified(ctx, cursor)
+		return provider.AwaitShown(ctx, n.index, n.indexLog, cursor)
 	}
 	n.feed = feed.New(feed.Config{Index: log, AwaitShown: awaitShown, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)

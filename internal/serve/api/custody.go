@@ -104,6 +104,11 @@ func (s *stream) sendCustody(watcher *provider.CustodyWatcher) error {
 		return len(out) < spillBytes
 	})
 	s.call.ticket.Rest()
+	ctx, cancel := context.WithTimeout(s.call.Request.Context(), heartbeatInterval)
+	defer cancel()
+	if err := watcher.AwaitShown(ctx); err != nil {
+		return err
+	}
 	err := s.write(out)
 	if len(out) < spillBytes { // The stream has caught up.
 		time.Sleep(custodyPause)

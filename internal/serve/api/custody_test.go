@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -127,5 +128,36 @@ func TestAHazardThatWasOvertakenKeepsWhatWasDeclaredMeanwhile(t *testing.T) {
 		})
 		require.NoError(t, overtaken(far, flight.Reservation), name)
 		assert.NotNil(t, client.Refusal(errOf(near.emergency.File(t.Context(), "into-it", plan(soon(7)...)))), name)
+	}
+}
+
+func TestUnderCertifiedOnlyACustodyStreamShowsNothingUncertified(t *testing.T) {
+	t.Parallel()
+	pool := providertest.New(t, providertest.Options{Charter: func(c *charter.Charter) { c.CertifiedOnly = true }})
+	n, ctx := serve(t, pool, "alpha-1"), t.Context()
+	flight := file(t, n.operator, "f", plan(soon(0)...))
+	stream, err := n.owner.WatchCustody(ctx)
+	require.NoError(t, err)
+	defer stream.Close()
+	told := make(chan string, 1)
+	go func() {
+		defer close(told)
+		for event, err := stream.Next(); err == nil; event, err = stream.Next() {
+			if event.Custody != nil {
+				told <- event.Custody.ID
+				return
+			}
+		}
+	}()
+
+	pool.Weaken()
+	var activating sync.WaitGroup
+	defer activating.Wait()
+	activating.Go(func() { _, _ = n.operator.Activate(ctx, "f") })
+	require.Eventually(t, func() bool { return len(n.InCustody()) > 0 }, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return len(told) > 0 }, time.Second, 10*time.Millisecond)
+	pool.Certify()
+	if id, isOpen := <-told; isOpen { // On a slow machine, the stream may have given up waiting.
+		require.Equal(t, flight.Reservation, id)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/cadence"
 	"github.com/airpact/airpact/internal/base/outbound"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
@@ -293,6 +294,13 @@ func (n *notifier) retire(box *outbox, offDuty bool) bool {
 	return true
 }
 
+// awaitShown goes by the whole index, since a letter of arrears has a later version than its cursor's.
+func (n *notifier) awaitShown(ctx context.Context, l *letter) error {
+	ctx, cancel := context.WithDeadline(ctx, l.written.Add(staleAfter))
+	defer cancel()
+	return provider.AwaitShown(ctx, n.Registry.Index(), n.Log, n.Registry.Index().Cursor())
+}
+
 // deliver posts one letter, with retries, and returns the outcome to count.
 func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *noticeCache, tries int) string {
 	r := l.news.Reference()
@@ -301,6 +309,9 @@ func (n *notifier) deliver(ctx context.Context, box *outbox, l *letter, known *n
 		return append(known.appendNotices(n.appendNews(body, r, l.news.Gone), l.notices), '}')
 	}
 	to, _ := url.JoinPath(box.to, "uss/v1", k.name+"s") // sort has parsed it.
+	if n.awaitShown(ctx, l) != nil {
+		return "stale"
+	}
 	for try := range tries {
 		ticket := n.usses.awaitTurn(ctx, box.room.manager, l.written.Add(staleAfter))
 		if ticket == nil {

@@ -62,7 +62,7 @@ type subscriber struct {
 	next  chan struct{}
 }
 
-func newSubscriber(t *testing.T) (*rig, *subscriber) {
+func newSubscriber(t *testing.T, edits ...func(*charter.Charter)) (*rig, *subscriber) {
 	s := &subscriber{posts: make(chan gjson.Result, 64), next: make(chan struct{})}
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -74,7 +74,8 @@ func newSubscriber(t *testing.T) (*rig, *subscriber) {
 	}))
 	t.Cleanup(server.Close)
 	s.url = server.URL
-	return newRig(t, func(c *charter.Charter) { c.Standard.NotificationHosts = map[string][]string{"alpha": {"127.0.0.1"}} }), s
+	listed := func(c *charter.Charter) { c.Standard.NotificationHosts = map[string][]string{"alpha": {"127.0.0.1"}} }
+	return newRig(t, append(edits, listed)...), s
 }
 
 func (s *subscriber) post(t *testing.T) gjson.Result {
@@ -124,6 +125,16 @@ func TestANodeThatLosesTheDutyPostsNoMore(t *testing.T) {
 	r.awaitNotifiers()
 	r.reserve(spot{floorM: 500}, 0)
 	require.EqualValues(t, 5, uss.post(t).Get("subscriptions.0.notification_index").Int())
+}
+
+func TestUnderCertifiedOnlyNothingIsPostedBeforeItIsCertified(t *testing.T) {
+	r, uss := newSubscriber(t, func(c *charter.Charter) { c.CertifiedOnly = true })
+	r.client("alpha", "one", allScopes).subscribe(r.watch(spot{}, uss.url))
+	r.nodes["alpha"].uncertified.Store(true)
+	id := r.reserve(spot{}, 0).Entry.ID
+	require.Never(t, func() bool { return len(uss.posts) > 0 }, time.Second, 10*time.Millisecond)
+	r.nodes["alpha"].uncertified.Store(false)
+	require.Equal(t, id.String(), uss.post(t).Get("operational_intent_id").String())
 }
 
 func TestNewsIsPostedAcrossAnElectionAndASkippedLogIsCounted(t *testing.T) {

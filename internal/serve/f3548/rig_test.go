@@ -101,6 +101,8 @@ type testNode struct {
 	dialing func()
 	// unapplied, if set, runs once before the next barrier or command, as if the node had lagged behind its writes.
 	unapplied func()
+	// uncertified holds up whatever waits for a fourth provider.
+	uncertified atomic.Bool
 	// ahead is how fast its clock is.
 	ahead atomic.Int64
 	// undos counts the times that it has undone entries.
@@ -412,5 +414,10 @@ func (f filed) notified() (all []string) {
 	return all
 }
 
-func (*testNode) IsCertified(uint64) bool                      { return true }
-func (*testNode) AwaitCertified(context.Context, uint64) error { return nil }
+func (*testNode) IsCertified(uint64) bool { return true }
+func (n *testNode) AwaitCertified(ctx context.Context, _ uint64) error {
+	for n.uncertified.Load() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
