@@ -18,6 +18,9 @@ import (
 	"github.com/airpact/airpact/client"
 )
 
+// passesPatience waits out a short outage of the pool, which must replace the passes of whoever loses access.
+const passesPatience = 30 * time.Second
+
 func credentialsCommand() *cobra.Command {
 	return parentCommand("credentials", "Issue and revoke a provider's credentials, and take logins from its issuer",
 		credentialsIssueCommand(), credentialsListCommand(), credentialsRevokeCommand(), credentialsConfirmCommand(), credentialsLoginsCommand())
@@ -94,7 +97,7 @@ func rights(maxPriority int, authority string, readOnly, custody bool) string {
 }
 
 func credentialsRevokeCommand() *cobra.Command {
-	o := operator{patience: 30 * time.Second} // It waits out a short outage of the pool, which must replace the passes.
+	o := operator{patience: passesPatience}
 	cmd := &cobra.Command{Use: "revoke ID", Short: "Revoke a credential at every node", Args: cobra.ExactArgs(1)}
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		if err := o.client.RevokeCredential(ctx, args[0]); errors.Is(err, client.ErrPassesPending) {
@@ -163,7 +166,7 @@ func describeAccess(ids []string, logins *client.Logins) string {
 }
 
 func credentialsLoginsCommand() *cobra.Command {
-	var o operator
+	o := operator{patience: passesPatience}
 	cmd := &cobra.Command{
 		Use:   "logins [FILE]",
 		Short: "Show which OpenID Connect issuer's tokens are taken, or set that from a JSON file",

@@ -102,7 +102,7 @@ func (s sealer) Finish(ctx context.Context, operators ...string) error {
 	for _, operator := range operators {
 		if s.p.finishOrder(ctx, operator) != nil {
 			pending := access.PassesPending()
-			pending.PassesLeft = s.p.resealing.left()
+			pending.PassesLeft = s.p.passesLeft()
 			return pending
 		}
 	}

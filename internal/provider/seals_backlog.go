@@ -9,11 +9,13 @@ package provider
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -63,13 +65,55 @@ func (b *backlogs) putBack(operator string, batch backlog) {
 	}
 }
 
-func (b *backlogs) left() (flights int) {
+// left returns the size of an order's backlog, or 0 if it has none.
+func (b *backlogs) left(operator string, nonce []byte) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, held := range b.of {
-		flights += len(held.flights)
+	if held := b.of[operator]; bytes.Equal(held.nonce, nonce) {
+		return len(held.flights)
 	}
-	return flights
+	return 0
+}
+
+// passesLeft counts the work of every pending order, or returns 0 if this node cannot tell yet.
+//
+// A client repeats its request only while this falls. Thousands of orders may be given at once, and each is looked at,
+// carried out and dropped in a step of its own. So an order counts from when it is given, and for at least 1 until it is dropped.
+func (p *Provider) passesLeft() (total int) {
+	if _, owed, err := p.book.Get(owedOrderKey); owed || err != nil {
+		return 0
+	}
+	left, unlisted := map[string]int{}, map[string]sealOrder{}
+	err := p.book.Scan(book.Prefix(resealPrefix), func(key string, nonce []byte) bool {
+		operator := strings.TrimPrefix(key, resealPrefix)
+		if left[operator] = p.resealing.left(operator, nonce); left[operator] == 0 {
+			unlisted[operator] = sealOrder{p: p, operator: operator, tag: tagOf(nonce)}
+		}
+		return true
+	})
+	if err != nil || slices.ContainsFunc(slices.Collect(maps.Keys(unlisted)), isAnyones) {
+		return 0
+	}
+	flights := map[string][]index.ID{}
+	if len(unlisted) > 0 {
+		p.Usage.Each(func(id index.ID, operator string) {
+			if _, wanted := unlisted[operator]; wanted {
+				flights[operator] = append(flights[operator], id)
+			}
+		})
+	}
+	for operator, ids := range flights {
+		left[operator] = len(unlisted[operator].staleOf(ids))
+	}
+	for _, count := range left {
+		total += max(1, count)
+	}
+	return total
+}
+
+// isAnyones reports whether the order under a name may be for any operator's flights.
+func isAnyones(order string) bool {
+	return order == everyOperator || order == access.EveryLogin || strings.HasPrefix(order, access.LostCredential)
 }
 
 // reseal takes one step of an operator's order.
@@ -103,9 +147,8 @@ type sealOrder struct {
 // look makes the order's backlog, or drops the order if nothing is left to do.
 func (o sealOrder) look(ctx context.Context) (more bool, err error) {
 	p, key := o.p, resealPrefix+o.operator
-	anyones := o.operator == everyOperator || o.operator == access.EveryLogin || strings.HasPrefix(o.operator, access.LostCredential)
 	lineage := p.Lineage()
-	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return anyones || filer == o.operator })
+	unfiled, err := p.settleFilings(ctx, func(filer string) bool { return isAnyones(o.operator) || filer == o.operator })
 	if err == nil {
 		err = p.watchWithdrawn(ctx, o.operator, unfiled)
 	}
@@ -133,13 +176,18 @@ func (o sealOrder) look(ctx context.Context) (more bool, err error) {
 			covered = append(covered, ids...)
 		}
 	}
-	stale := slices.DeleteFunc(covered, func(id index.ID) bool { _, is := o.isStale(id); return !is })
+	stale := o.staleOf(covered)
 	if len(stale) == 0 && !lineage.ended() {
 		return p.dropOrder(ctx, key, o.nonce)
 	}
 	slices.SortFunc(stale, index.ID.Compare)
 	p.resealing.set(o.operator, backlog{o.nonce, stale})
 	return true, nil
+}
+
+// staleOf keeps those of some flights that the order has yet to reach.
+func (o sealOrder) staleOf(flights []index.ID) []index.ID {
+	return slices.DeleteFunc(flights, func(id index.ID) bool { _, stale := o.isStale(id); return !stale })
 }
 
 // isStale reports whether the order has yet to reach a flight. live is nil if the flight has closed.

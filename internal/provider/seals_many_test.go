@@ -9,10 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -82,5 +85,31 @@ func TestALongRotationSaysHowManyPassesAreLeft(t *testing.T) {
 		w.wait(manyBatches * slowBatch)
 		require.Zero(w, unchanged(), "the node goes on with no request")
 		require.NoError(w, a.Rotate(w.ctx(), rotation, "test"))
+	})
+}
+
+func TestPassesLeftFallsWhileAnOrderForEachOfManyOperatorsIsCarriedOut(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.PoolVersion = 0 }}, func(w world) {
+		const users, each = 40, 2
+		a := w.Node("alpha-1")
+		for i := range users * each {
+			plan := w.plan(time.Hour+time.Duration(i)*time.Minute, time.Minute, inAlpha)
+			w.file(a, provider.Caller{Operator: fmt.Sprint("user-", i%users)}, fmt.Sprint("f", i), &provider.Request{Plan: plan})
+		}
+		a.IndexLog.SlowBarriers(100 * time.Millisecond) // So the orders are not all looked at within one request.
+		a.IndexLog.SlowCommands(100 * time.Millisecond)
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{{Key: "v1l", Value: []byte("nonce")}}}))
+		left := w.fails(504, errorOf(a.SetLogins(w.ctx(), admin, client.Logins{}))).PassesLeft
+		require.Greater(w, left, users)
+		for {
+			_, err := a.SetLogins(w.ctx(), admin, client.Logins{})
+			if err == nil {
+				return
+			}
+			now := w.fails(504, err).PassesLeft
+			require.Positive(w, now)
+			require.Less(w, now, left)
+			left = now
+		}
 	})
 }
