@@ -85,6 +85,15 @@ func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update,
 	return p.changeCharter(ctx, c, charter.Change{Update: update}, judgedOn)
 }
 
+// AnswerOutdated answers a change that a fresh charter has moved past, as the log would. amendment is nil if the change is an update.
+// Between distant providers, a request has no time for both a barrier and a command.
+func (p *Provider) AnswerOutdated(amendment *charter.Amendment) (*charter.Charter, error) {
+	if err := verdictError(p.index.JudgeOutdated(amendment)); err != nil {
+		return nil, err
+	}
+	return p.index.Charter(), nil
+}
+
 func (p *Provider) changeCharter(ctx context.Context, c Caller, change charter.Change, judgedOn uint64) (*charter.Charter, error) {
 	if err := c.MustBeProvider(); err != nil {
 		return nil, err

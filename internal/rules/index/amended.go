@@ -21,3 +21,13 @@ func (c *Amend) prepare(s *state, _ string) step {
 		return v
 	}
 }
+
+// JudgeOutdated returns the verdict on a change that the charter has moved past. amendment is nil if the change is an update.
+func (x *Index) JudgeOutdated(amendment *charter.Amendment) *Verdict {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	if amendment != nil && x.state.Load().amendedBy == amendment.Digest() {
+		return &Verdict{Outcome: Repeated}
+	}
+	return because(WrongState, "%v", charter.ErrApplied)
+}

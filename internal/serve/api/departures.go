@@ -31,10 +31,12 @@ func (s *Server) awaitRemovals(ctx context.Context, present, next *charter.Chart
 	}
 	ctx, cancel := context.WithTimeout(ctx, handoverWait)
 	defer cancel()
-	s.awaitIndex(ctx, func(log replica.Status) bool {
-		seated := slices.ContainsFunc(log.Peers, func(seat replica.Peer) bool { return next.Provider(seat.Party) == nil })
-		return !seated && !log.Moving && log.Certified >= log.Applied
-	})
+	s.awaitIndex(ctx, func(log replica.Status) bool { return seatsFollow(log, next) && log.Certified >= log.Applied })
+}
+
+// seatsFollow reports whether no seat is moving, and only a charter's providers have seats.
+func seatsFollow(log replica.Status, pact *charter.Charter) bool {
+	return !log.Moving && !slices.ContainsFunc(log.Peers, func(seat replica.Peer) bool { return pact.Provider(seat.Party) == nil })
 }
 
 // freshCharter returns the charter in force. It also finishes the check of a proof of the provider's key, which may have been replaced.

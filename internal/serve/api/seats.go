@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,7 +35,10 @@ func changeSeats[Change any](
 			}
 			began := s.config.IndexLog.Status()
 			var retiring []string
-			if next, err := preview(present, change); err == nil {
+			if next, err := preview(present, change); errors.Is(err, charter.ErrApplied) && seatsFollow(began, present) {
+				amendment, _ := any(change).(*charter.Amendment)
+				return s.provider.AnswerOutdated(amendment)
+			} else if err == nil {
 				retiring, err = s.checkSeats(ctx, present, next)
 				if err == nil {
 					err = c.checkTier(ctx, present, next)
