@@ -6,8 +6,10 @@
 
 **Cause.** Fetching a token was outside the try: its failure counted as hopeless, and nothing bounded its wait.
 
-**Fix.** It is a part of the try in all three clients. Python's function must still be quick, since it is not awaited.
+**Fix.** It is a part of the try in all three clients.
 
-**Cost.** A login that is dead for good fails after the call's 30 s, and not at once. In Go each try with a login starts a goroutine, which stays until its issuer answers.
+**Second fix.** Python still called the function on its loop. Independent testing found that a hung one held a call for 20 s with `retry_for_s=2`, and it stopped every other call and stream too. It now runs on a daemon thread, in its caller's context. A try waits for it for 6 s at most, and for no more than half a second past the call's end. Calls of the function never overlap, as before, so one that hangs for good fails every later try.
+
+**Cost.** A login that is dead for good fails after the call's 30 s, and not at once. In Go each try with a login starts a goroutine, which stays until its issuer answers. In Python each starts a thread, where the function has no running loop.
 
 **Test.** `TestAFailedRenewalIsOneFailedTry` and `TestAHungRenewalHoldsNoCallPastItsDeadline`, and the same cases in both packages.

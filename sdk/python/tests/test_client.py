@@ -3,6 +3,7 @@
 import asyncio
 import json
 import selectors
+import threading
 import unittest
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import aclosing
@@ -24,6 +25,11 @@ def simulate(main: Coroutine[Any, Any, None]) -> None:
         now = 0.0
 
         def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+            for thread in threading.enumerate():  # A token's function takes no time.
+                while thread.name == "airpact-token" and thread.is_alive():
+                    thread.join(0.01)
+            if ready := super().select(0):
+                return ready
             assert timeout is not None, "it waits for ever"
             self.now += timeout
             return []

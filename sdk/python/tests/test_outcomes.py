@@ -1,10 +1,12 @@
 """What a call says has happened, when a part of it fails."""
 
 import asyncio
+import contextvars
 import datetime
 import json
 import os
 import ssl
+import threading
 import unittest
 from collections.abc import Callable
 from typing import Any
@@ -30,9 +32,11 @@ def ok(_: httpx.Request) -> httpx.Response:
 
 class Outcomes(unittest.TestCase):
     def test_a_failed_renewal_is_one_failed_try(self) -> None:
+        running: contextvars.ContextVar[asyncio.AbstractEventLoop] = contextvars.ContextVar("running")
+
         def down_between(start: float, end: float) -> Callable[[], str]:
             def token() -> str:
-                if start <= now() < end:
+                if start <= running.get().time() < end:
                     raise RuntimeError("the issuer answered 503")
                 return "t"
 
@@ -43,6 +47,7 @@ class Outcomes(unittest.TestCase):
             raise httpx.ReadError("")
 
         async def call(sky: AsyncClient) -> None:
+            running.set(asyncio.get_running_loop())
             await sky.request("PUT", "/v1/terms")
 
         simulate(call(client(ok, down_between(0, 3))))
@@ -50,6 +55,29 @@ class Outcomes(unittest.TestCase):
             simulate(call(client(ok, down_between(0, 3600))))
         with self.assertRaises(OutcomeUnknown):
             simulate(call(client(lose, down_between(0.05, 3600))))
+
+    def test_a_hung_renewal_holds_no_call_past_its_deadline(self) -> None:
+        answers, renewals = threading.Event(), list[bool]()
+
+        def token() -> str:
+            threading.current_thread().name = "hung"  # The simulated clock does not wait for it.
+            renewals.append(answers.wait(20))
+            return "t"
+
+        async def call() -> None:
+            sky = client(ok, token, retry_for_s=2)
+            for deadline in (2, 4):
+                with self.assertRaisesRegex(Unreachable, "no token came"):
+                    await sky.request("PUT", "/v1/terms")
+                self.assertEqual(now(), deadline)
+            answers.set()
+            for thread in threading.enumerate():
+                if thread.name == "hung":
+                    thread.join()
+            await sky.request("PUT", "/v1/terms")
+            self.assertEqual(renewals, [True, True])
+
+        simulate(call())
 
     def test_reports_of_which_a_part_was_taken_have_an_unknown_outcome(self) -> None:
         def answer(request: httpx.Request) -> httpx.Response:

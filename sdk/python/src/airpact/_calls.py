@@ -15,6 +15,7 @@ import httpx
 
 from ._errors import ApiError, OutcomeUnknown, Refused, Unreachable
 from ._nodes import ATTEMPT_S, Node, Nodes, now
+from ._token import NoToken, Token
 from .types import Obstacles, Problem
 
 NEEDS_BASIS = 425
@@ -23,6 +24,8 @@ VERDICTS = (404, 409, 410, 412, 428)
 # This is well within the ten seconds for which the pool honours a basis.
 BASIS_LIFE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.025, 2.0
+# A call's last try begins as its time ends, and must still be able to get a token.
+LEAST_TOKEN_WAIT_S = 0.5
 # More calls than this wait their turn. Thousands at once would time out behind each other, and each be sent again.
 CALLS_AT_ONCE = 32
 # A try's time starts afresh with each so many bytes of its answer, or a full page would never cross a thin link.
@@ -119,10 +122,6 @@ class _NotANode(Exception):
         self.status = answer.status_code
 
 
-class _NoToken(Exception):
-    """The token's function has failed, as when its issuer is down. So this try was not sent."""
-
-
 def _error_of(answer: httpx.Response) -> ApiError | _NotANode:
     request_id = answer.headers.get("X-Request-Id")
     try:
@@ -140,7 +139,7 @@ def _may_have_landed(error: Exception) -> bool:
         return error.status >= 500 and error.status != 503
     if isinstance(error, _NotANode):
         return error.status >= 500
-    return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError | _NoToken)
+    return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError | NoToken)
 
 
 def _is_hopeless(error: BaseException | None) -> bool:
@@ -151,9 +150,7 @@ def _is_hopeless(error: BaseException | None) -> bool:
 
 
 class Caller:
-    def __init__(
-        self, urls: Sequence[str], token: Callable[[], str], retry_for_s: float, http: httpx.AsyncClient
-    ) -> None:
+    def __init__(self, urls: Sequence[str], token: Token, retry_for_s: float, http: httpx.AsyncClient) -> None:
         self.nodes = Nodes(urls, http)
         self._token, self._retry_for_s, self._http = token, retry_for_s, http
         self._basis = _Basis()
@@ -181,8 +178,9 @@ class Caller:
             for node in self.nodes.in_order(tries.call.streams):
                 began = now()
                 try:
+                    await self._authorize(tries, until + spared_s)
                     answer = await self._attempt(tries, node)
-                except (httpx.RequestError, OSError, _NoToken) as broken:  # A TimeoutError is an OSError.
+                except (httpx.RequestError, OSError, NoToken) as broken:  # A TimeoutError is an OSError.
                     error = broken
                 else:
                     if not worth_repeating(answer.status_code):
@@ -223,7 +221,6 @@ class Caller:
     async def _ask(self, tries: _Tries, node: Node, renew: Callable[[], None]) -> httpx.Response | None:
         """Returns None if the node has given a newer basis to ask with."""
         call = tries.call
-        tries.headers["Authorization"] = self._authorization()
         if call.writes:
             tries.headers["Airpact-Basis"] = str(self._basis.get())
         url = httpx.URL(node.url + call.path).copy_merge_params(call.params)
@@ -236,11 +233,10 @@ class Caller:
         node.note(answer)
         return None if self._basis.learn(answer) and answer.status_code == NEEDS_BASIS else answer
 
-    def _authorization(self) -> str:
-        try:
-            return f"Bearer {self._token().strip()}".strip()
-        except Exception as error:
-            raise _NoToken(repr(error)) from error
+    async def _authorize(self, tries: _Tries, until: float) -> None:
+        """Waits for the token for a try's time at most, and not past the end of a call that has one."""
+        left_s = max(until - now(), LEAST_TOKEN_WAIT_S) if self._retry_for_s > 0 else ATTEMPT_S
+        tries.headers["Authorization"] = f"Bearer {await self._token.get(min(left_s, ATTEMPT_S))}".strip()
 
     async def close(self) -> None:
         await self.nodes.close()

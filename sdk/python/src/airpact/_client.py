@@ -17,6 +17,7 @@ from ._calls import NEEDS_BASIS, Call, Caller, worth_repeating
 from ._errors import AirpactError, ApiError, OutcomeUnknown, Refused
 from ._model import BaseModel
 from ._nodes import direct_mounts, now
+from ._token import Token
 from .types import (
     Area,
     Change,
@@ -77,7 +78,8 @@ def _page(call: Call, page: str) -> Call:
 class AsyncClient:
     """Calls the nodes of one provider, from any number of tasks of one asyncio loop.
 
-    `urls` is a list of them, or one text with commas. `token` is the credential, or a quick function that gives it.
+    `urls` is a list of them, or one text with commas. `token` is the credential, or a function that gives it.
+    That function runs on a thread of its own, one call at a time.
     """
 
     def __init__(self, urls: str | Sequence[str], token: str | Callable[[], str], **options: Unpack[Options]) -> None:
@@ -91,12 +93,7 @@ class AsyncClient:
             timeout=None,
             limits=httpx.Limits(max_keepalive_connections=100),  # With no other limit, a probe never waits its turn.
         )
-        self._caller = Caller(
-            nodes,
-            (lambda: token) if isinstance(token, str) else token,
-            options.get("retry_for_s", 30),
-            http,
-        )
+        self._caller = Caller(nodes, Token(token), options.get("retry_for_s", 30), http)
         self._demand = {"assurance": "certified"} if options.get("certified") else {}
         self._watches: set[str] = set()
 
