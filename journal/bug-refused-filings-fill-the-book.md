@@ -19,3 +19,5 @@ The other things that a refused write leaves in the book carry no details: a hol
 **Cost.** One lock for a filing with large details. An operator with over 16 refusals a second of the largest details, for long, gets 429 in place of some 409s. Operators with no limits are not counted.
 
 **Test.** `TestRefusedFilingsDoNotFillTheBook`, `TestRepeatsAndStaleChangesDoNotFillTheBook` and `TestAHubThatIsOftenRefusedLosesNoFilings`.
+
+**Repeats at once.** Testing suggested that 120 repeats of 64 KB used 30 MiB of the allowance, and not 7.4 MiB. They can, and the count is true. Tries of one flight that are under way together supersede each other, and each further attempt writes another draft. On the stand-in log, 16 at once wrote 26 to 56 MiB to the book for one flight, 10 to 24 MiB for four, and 7.4 MiB for 120. A clear filing passed after each. It gets 429 only past 64 MiB, and only until the excess has drained. Saving no draft for a repeat whose details the book has would avoid the writes. That was not built, since it changes when a filing's details are safe.
