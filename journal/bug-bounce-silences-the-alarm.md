@@ -17,3 +17,5 @@
 **A landing that was held up** raised a false alarm, as when its node was paused for 9 s. A node of the flight's owner or custodian now vouches for such a `ground` too, if it has run since that was made. Until some node has spoken, the alarm at the end of the plan waits, for up to 7 s. See `provider.TestAHeldUpLandingIsTheLastWordOnlyAtANodeThatHasHeardAll`.
 
 **A test of that fix** found that the wait had no limit but the 60 s of silence. A drone flew on, the node that heard so was stopped, and its sibling took the held-up `ground`. The sibling knew of the later report, and only kept quiet. It now logs that report, so the alarm comes on time. If no node can speak, it comes 7 s late, and the place blocks meanwhile. With no wait at all, a drone that lands in its plan's last seconds would raise a false one. See `provider.TestAHeldUpLandingDoesNotHideAnOverdueDrone`.
+
+**A reading of that code** found a false alarm. A drone said `ground`, bounced at a second node, settled at a third and was switched off. The second node logged its report from the air, although the later `ground` had been shared with it. If it spoke first, the parked drone got a hazard. A node now keeps quiet once it knows of a later `ground`, as it would had it answered both. That costs nothing, and the alarm still comes unless the node that took the `ground` vouches for it. See `provider.TestABounceRaisesNoAlarmIfASiblingHasHeardTheDroneSettle`.

@@ -71,7 +71,7 @@ func (l *lastWords) log(p *Provider) {
 		if e == nil || !r.isAdmittedBy(e) || r.pass == nil && p.index.NeedsProof(p.id, e) {
 			continue
 		}
-		if shared, _ := p.positions.get(id); r.OnGround && shared.Time > r.Time {
+		if shared, _ := p.positions.get(id); shared.Time > r.Time && (r.OnGround || shared.OnGround) {
 			continue
 		}
 		started := p.index.LatestPossible() - time.Since(l.since).Microseconds()

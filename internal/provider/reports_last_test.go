@@ -135,3 +135,19 @@ func TestALandingThatIsHeldUpAtARivalSilencesNoAlarm(t *testing.T) {
 		})
 	}
 }
+
+func TestABounceRaisesNoAlarmIfASiblingHasHeardTheDroneSettle(t *testing.T) {
+	for _, settlesAt := range []string{"alpha-1", "alpha-2", "alpha-3"} {
+		for wait := time.Duration(0); wait < 3*time.Second; wait += time.Second / 2 { // The nodes speak in turns of 3 s.
+			inPool(t, options{Nodes: 3}, func(w world) {
+				w.wait(wait)
+				require.False(w, w.touchDown(true, func() {
+					w.wait(time.Second)
+					ground := at(0.01)
+					ground.OnGround = true
+					w.report(w.Node(settlesAt), ground)
+				}), "at %s, after %v", settlesAt, wait)
+			})
+		}
+	}
+}
