@@ -33,3 +33,7 @@ Keeping the pad adds a byte to each flight. It was first stored beside a flight'
 **It also found that a hop spared a drone for good.** One that lifted off, landed on its pad and was postponed was activated there under a restriction. A drone that has flown is now checked too if its last `ground` was from the pad, and the checker allows that refusal only after a `ground`. See `index.TestAClosedPadRefusesADroneThatHasLandedOnIt`. `TestAClosedPadRefusesAPostponedFlightUnlessItHasFlown` demanded just such an activation, so its drone now lands at a stop.
 
 **A fourth test found a false refusal.** A plan that had lost its pad was postponed by sending its stored volumes with later times. Its activation got 409 for a restriction that ended 80 s before it would leave, where 89deb96 gave 200. The pad was searched at the present. It is now searched when the drone would leave, which is the plan's start if that is ahead. This costs nothing, and is within pool version 5. Two more cases of `index.TestAPlanWithItsOwnPadTakesOffAtItsOwnTime` postpone such a plan past a closure and into one, and the first fails without the fix.
+
+**A fifth test found that a hop still spared a change.** A drone lifted off, landed on its pad and said `ground` there. Its change to a take-off that was just over got 200 and no flags, with the drone inside a restriction. A change went by whether the flight can be postponed, which any report from the air rules out. Both a change and an activation now ask `saysGroundAtPad`, of the pad where the plan in question begins. The flight is still not postponed, since it may be at a stop on its way.
+
+The rule does not ask how old the `ground` is. So a drone that said `ground` on its pad and flew on in silence must send a plan from where it is, once that pad has closed. It is within pool version 5, and costs a change in flight one more lookup. The checker allows the refusal unless a later report from the air had been answered. See `index.TestAClosedPadRefusesAChangeWhileTheDroneSaysGroundThere`.

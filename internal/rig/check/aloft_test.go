@@ -305,6 +305,14 @@ var skyFaults = []fault{
 		}
 		s.refuseChangeAtPad()
 	}},
+	{"a closed pad refuses the change of a drone that has not landed again", TrueRefusal, func(s *script) {
+		s.launch(onward)
+		s.report(0, inside, nil)
+		if time.Sleep(time.Minute); !s.planted {
+			s.report(0, inside, parked)
+		}
+		s.refuseChangeAtPad()
+	}},
 	{"a closed pad refuses the activation of a drone that has not landed again", TrueRefusal, func(s *script) {
 		s.launch(onward)
 		s.report(0, inside, nil)

@@ -78,19 +78,31 @@ func (f *flight) hasSurelyFlown(by int64) bool {
 	})
 }
 
-// hasSurelyLeft reports whether a flight counts as under way during a call, given a time that the pool has reached. f may be nil.
-func (f *flight) hasSurelyLeft(c *call, reached int64) bool {
+// hasSurelyLeft reports whether a flight counts as under way during a call, and is not on a pad whose time the pool has passed. f may be nil.
+func (f *flight) hasSurelyLeft(c *call, pad solid) bool {
 	if f == nil || f.mayBeUndone(c.Done) {
 		return false
 	}
-	hasBegun := f.throughout(c.span(), func(s *state) bool { return s.phase == stateActivated && s.plan.start()+s.delay <= reached })
-	mayStand := f.saidGround(c.Done) && !f.hasSurelyFlown(c.Sent)
-	return hasBegun && !mayStand || f.isSurelyAloft(c.span())
+	hasBegun := f.throughout(c.span(), func(s *state) bool { return s.phase == stateActivated && s.plan.start()+s.delay <= pad.End })
+	return hasBegun && !f.mayStand(pad, c) || f.isSurelyAloft(c.span())
+}
+
+// mayStand reports whether the pool can have taken a `ground` for a drone's last word during a call. Once it has flown, that must be on a pad.
+func (f *flight) mayStand(pad solid, c *call) bool {
+	return slices.ContainsFunc(f.reports, func(ground *report) bool {
+		isOutdated := slices.ContainsFunc(f.reports, func(r *report) bool {
+			return r.Answered && !r.Grounded && r.Done < c.Sent && r.Dated > ground.Dated
+		})
+		if !ground.Grounded || ground.Sent > c.Done {
+			return false
+		}
+		return !f.hasSurelyFlown(c.Sent) || !isOutdated && pad.mayHaveLanding(ground)
+	})
 }
 
 // closesMissedPad reports whether a listed restriction may refuse a filing or a change, by being over the pad where it has missed its take-off. f may be nil.
 func (w *worker) closesMissedPad(n uint32, f *flight, p *solids, c *call) bool {
-	return !f.hasSurelyLeft(c, p.pad().End) && w.isOverMissedPad(n, missedPad{p, 0, always}, c)
+	return !f.hasSurelyLeft(c, p.pad()) && w.isOverMissedPad(n, missedPad{p, 0, always}, c)
 }
 
 // closesAskedPad is closesMissedPad for an activation. The plan in force may have lost its pad with its past.

@@ -56,6 +56,13 @@ func (m model) leastDelay(p pool, c *Commit) (least int64) {
 	return least
 }
 
+// comesBackOntoADrone reports whether a place blocks, at some delay, a volume that is over as it is asked for.
+func (m model) comesBackOntoADrone(p pool, c *Commit, delay int64) bool {
+	return p.PoolVersion() >= 5 && slices.ContainsFunc(c.Plan.Volumes(), func(v geo.Volume) bool {
+		return v.End <= p.Now() && len(m.dronesAgainst(p, c.ID, plan(v).Shift(delay))) > 0
+	})
+}
+
 // withDrones adds those to a plan's conflicts whose flights are not named there.
 func (m model) withDrones(p pool, self ID, next *geo.Plan, conflicts []*Entry) []*Entry {
 	for _, drone := range m.dronesAgainst(p, self, next) {

@@ -100,7 +100,7 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan) []*Entry {
 
 // closingPad lists the restrictions that are now over the pad of a waiting flight whose take-off is over.
 func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
-	if c.Source != FromFlight || p.Get(c.ID).mayHaveLeft(p.Present()) {
+	if old := p.Get(c.ID); c.Source != FromFlight || old.mayHaveLeft(p.Present()) && !old.saysGroundAtPad(whole, nil) {
 		return nil
 	}
 	return m.overMissedPad(p, c.ID, whole, p.Now())
@@ -134,6 +134,11 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		least = max(least, (now-start+10*second-1)/(10*second)*10*second)
 	}
 	tries := []int64{least}
+	for _, v := range c.Plan.Volumes() {
+		if v.End <= now { // A delay may bring it back onto a place.
+			tries = append(tries, guardEnds(p)-v.Start)
+		}
+	}
 	for _, e := range m {
 		for _, theirs := range e.Plan.Volumes() {
 			for i := range c.Plan.Len() {
@@ -149,7 +154,8 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		if _, end := c.Plan.Span(); end+missed <= now {
 			break
 		}
-		if least <= delay && delay <= window && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
+		isOpen := least <= delay && delay <= window && !m.comesBackOntoADrone(p, c, delay)
+		if isOpen && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}

@@ -224,6 +224,8 @@ type blocking struct {
 	places []*Entry
 	// delay is how much later the plan must be to pass them all.
 	delay int64
+	// volumes are those of the plan that are blocked. One may be listed twice.
+	volumes []int
 	// crowded says that there were too many places near the plan to tell.
 	crowded bool
 }
@@ -260,6 +262,7 @@ func (t *placeTest) against(sh *shape) (b blocking) {
 			continue
 		}
 		b.delay = max(b.delay, t.guardEnds()-p.Extent(pair.i).Start)
+		b.volumes = append(b.volumes, pair.i)
 		if n := len(b.places); n == 0 || n < maxPlacesShown && b.places[n-1].Flight != pair.flight {
 			b.places = append(b.places, t.shown(pair.placed))
 		}
@@ -299,7 +302,9 @@ func (t *placeTest) shown(p placed) *Entry {
 // bar tells a survey up to which delay places block its plan. A survey that was made with another must be made afresh.
 // barred is the delay up to which something else does.
 func (t *placeTest) bar(v *survey, barred int64) {
+	var later []delays
 	if t.places.count.Load() > 0 {
+		later = t.barredLater(v)
 		switch delay := t.against(v.firstShape()).delay; {
 		case delay <= 0:
 		case t.version < 5:
@@ -308,9 +313,52 @@ func (t *placeTest) bar(v *survey, barred int64) {
 			barred = max(barred, v.from+delay)
 		}
 	}
-	if barred != v.barred {
-		v.barred, v.s = barred, nil
+	if barred != v.barred || !slices.Equal(later, v.barredLater) {
+		v.barred, v.barredLater, v.s = barred, later, nil
 	}
+}
+
+// barredLater returns the delays at which places block the volumes that are over at a survey's least delay.
+//
+// A plan's first volume has just ended, on a drone's place, and its second must wait 40 s for another flight. That delay
+// brings the first back. So each such volume is tested as it comes back, and is barred from then until the guard ends.
+func (t *placeTest) barredLater(v *survey) (barred []delays) {
+	if t.version < 5 {
+		return nil
+	}
+	var back []geo.Volume
+	var guarded []delays
+	for i := range v.asked.Len() {
+		if start, end := v.asked.Times(i); end+v.from <= t.now {
+			d, volume := delays{t.now + 1 - end, t.guardEnds() - start}, v.asked.Volume(i)
+			volume.Start, volume.End = start+d.from, end+d.from
+			back, guarded = append(back, volume), append(guarded, d)
+		}
+	}
+	if len(back) == 0 {
+		return nil
+	}
+	p, err := geo.NewPlan(back)
+	if err != nil {
+		return nil
+	}
+	for _, i := range t.against(newShape(p)).volumes {
+		barred = append(barred, guarded[i])
+	}
+	return merged(barred)
+}
+
+// merged returns the same delays as ranges that are apart, and in order.
+func merged(all []delays) (apart []delays) {
+	slices.SortFunc(all, func(a, b delays) int { return cmp.Compare(a.from, b.from) })
+	for _, d := range all {
+		if n := len(apart); n > 0 && d.from <= apart[n-1].to {
+			apart[n-1].to = max(apart[n-1].to, d.to)
+		} else {
+			apart = append(apart, d)
+		}
+	}
+	return apart
 }
 
 // joinedTo adds the places to a refusal's conflicts, but not where those name the same flight already.

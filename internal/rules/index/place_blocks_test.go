@@ -94,3 +94,32 @@ func TestAWindowBehindAPlaceGetsTheEarliestDelayThatAFilingWould(t *testing.T) {
 		require.Equal(t, gated, p.Check("b", after(delay-1)).Outcome == Refused)
 	})
 }
+
+func TestAWindowMeetsAPlaceUnderAVolumeThatADelayBringsBack(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		for _, wait := range []int64{10 * second, 40 * second} {
+			p := newPool(t, version)
+			p.lingering()
+			p.tick(40 * second)
+			away := func(end int64) geo.Volume { return disc(5000, 1000, 30, 30*second, end) }
+			p.file("a", flight("other", away(30*second+wait+5*second)))
+			late := func() *Commit { return flight("late", pad(15*second, 25*second), away(minute)) }
+			either := late().window(hour)
+			either.Alternatives = []Alternative{{Plan: plan(away(minute), pad(20*second, 25*second))}}
+			want := wait + 5*second // The pad is still over then, or else it must pass the guard.
+			if want > 15*second {
+				want = guardEnds(p) - t0 - 15*second
+			}
+			if !gated && want > 15*second {
+				p.must(Refused, "b", late().window(hour))
+				continue
+			}
+			advised, _ := p.EarliestDelay("b", late())
+			require.Equal(t, want, advised)
+			require.Equal(t, Done, p.Check("b", either).Outcome)
+			require.Equal(t, want, p.Check("b", late().window(hour)).Delay)
+			require.True(t, p.must(Refused, "b", late().window(want-1)).WindowFull)
+			require.Equal(t, want, p.must(Created, "b", late().window(hour)).Delay)
+		}
+	})
+}

@@ -91,6 +91,8 @@ type survey struct {
 	skip int64
 	// barred is the delay below which drones' places block the plan: see placeTest.bar.
 	barred int64
+	// barredLater are further delays, in order of their starts, that bring a volume which is over back onto a place.
+	barredLater []delays
 }
 
 // hit is an entry that a plan overlaps.

@@ -31,12 +31,24 @@ func (e *Entry) mayHaveLeft(present int64) bool {
 // standsOnItsPad reports whether a drone has only ever said `ground`, and lastly from the pad where its plan begins.
 // One that said so in time for its take-off, and has since been silent for long, may have left as planned.
 func (e *Entry) standsOnItsPad(present int64) bool {
-	if e.landing.dated == 0 || e.hasFlown() || e.inTheAir() {
+	if e.hasFlown() {
 		return false
 	}
-	first := firstVolume(e.Plan)
-	isThere := isSmall(e.Plan, first) && e.Plan.Box(first).Meets(e.landing.box().Grown(heldAcrossM))
+	isThere := isSmall(e.Plan, firstVolume(e.Plan)) && e.saysGroundAtPad(e.Plan, nil)
 	return isThere && e.landing.dated > min(present-LinkLife, takeOffEnds(e.Plan))
+}
+
+// saysGroundAtPad reports whether the last word of e, which may be nil, is `ground` from where a plan begins.
+// Such a drone would take off there, whether or not it has flown before. cut is an Entry's cutPad.
+func (e *Entry) saysGroundAtPad(p *geo.Plan, cut *sketch) bool {
+	if e == nil || e.landing.dated == 0 || e.inTheAir() {
+		return false
+	}
+	pad := p.Box(firstVolume(p))
+	if cut != nil {
+		pad = cut.Box(0)
+	}
+	return pad.Meets(e.landing.box().Grown(heldAcrossM))
 }
 
 // closingPad returns the restrictions over the pad of a waiting flight whose take-off is over, at the time when it would leave.
@@ -134,21 +146,14 @@ func (e *Entry) cutPadUnder(next *geo.Plan, now int64) *sketch {
 }
 
 // hasLeftItsPad reports whether a drone that is not known to be in the air has flown, and did not last say `ground` from its pad.
-func (e *Entry) hasLeftItsPad() bool {
-	pad := e.Plan.Box(firstVolume(e.Plan))
-	if e.cutPad != nil {
-		pad = e.cutPad.Box(0)
-	}
-	isBack := e.landing.dated != 0 && pad.Meets(e.landing.box().Grown(heldAcrossM))
-	return e.hasFlown() && !isBack
-}
+func (e *Entry) hasLeftItsPad() bool { return e.hasFlown() && !e.saysGroundAtPad(e.Plan, e.cutPad) }
 
 // hasFlown reports whether a flight's drone has ever reported from the air.
 func (e *Entry) hasFlown() bool { return e.heard != 0 }
 
 // closingPad is that of a commit's plan. Raw reservations and standard intents have no take-off that the index knows of.
 func (c *Commit) closingPad(s *state, r *request, p *geo.Plan) []*Entry {
-	if c.Source != FromFlight || r.rivalry.underWay {
+	if c.Source != FromFlight || r.rivalry.underWay && !s.get(r.self).saysGroundAtPad(p, nil) {
 		return nil
 	}
 	return s.closingPad(r.self, p, nil)

@@ -278,3 +278,28 @@ func TestAClosedPadRefusesADroneThatHasLandedOnIt(t *testing.T) {
 		p.must(want, "a", &Activate{ID: f.ID})
 	}
 }
+
+func TestAClosedPadRefusesAChangeWhileTheDroneSaysGroundThere(t *testing.T) {
+	aroundGate5(t, func(t *testing.T, gated bool, version func(*charter.Charter)) {
+		for name, c := range map[string]struct {
+			hops, onGround bool
+			xM             float64
+			isRefused      bool
+		}{
+			"waiting": {false, true, 1000, gated}, "after a hop": {true, true, 1000, gated},
+			"at a stop": {true, true, 3000, false}, "in the air": {true, false, 3000, false},
+		} {
+			p := newPool(t, version)
+			f := p.fly("a", delivery())
+			if p.tick(second); c.hops {
+				p.hover(f, 1000)
+			}
+			p.tick(30 * second)
+			p.report(f, c.xM, 0, 30*second, c.onGround)
+			p.file("a", restriction("fire", pad(30*second, hour)))
+			p.must(Repeated, "a", &Activate{ID: f.ID}) // The repeat of a request that succeeded is never judged again.
+			require.Equal(t, c.isRefused, p.Check("a", delivery().over(f)).Outcome == Refused, name)
+			require.Equal(t, c.isRefused, p.send("a", p.fresh(delivery().over(f))).Outcome == Refused, name)
+		}
+	})
+}

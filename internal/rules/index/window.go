@@ -104,6 +104,7 @@ func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 				v.swept.solidTo = gaps[0].from
 			}
 		}
+		gaps = without(gaps, v.barredLater)
 		for _, gap := range gaps {
 			left += gap.to - gap.from
 		}
@@ -137,6 +138,19 @@ func (v *survey) skipSolid(from int64) int64 {
 		v.swept.solidTo = v.from + v.skip
 	}
 	return v.from + v.skip
+}
+
+// without returns what is left of gaps without some delays, which are in order of their starts.
+func without(gaps, barred []delays) (left []delays) {
+	if len(barred) == 0 {
+		return gaps
+	}
+	for _, gap := range gaps {
+		for _, rest := range (obstacle{delays: gap}).appendLess(nil, barred) {
+			left = append(left, rest.delays)
+		}
+	}
+	return left
 }
 
 // splitGaps splits gaps after the first length of delays.
