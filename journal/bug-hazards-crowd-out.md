@@ -5,3 +5,7 @@
 - **Cause:** Hazards that nodes drew counted against one quota for the provider.
 - **Fix:** No drawn hazard counts, nor does a declaration of up to 128 vertices. A flight has few of either, so the quotas on flights bound them. See [where a drone is](where-a-drone-is.md).
 - **Test:** `index.TestNoQuotaRefusesADroneItsHazard`.
+
+**Volumes that are joined** can pass 128 vertices although each declaration is small. That befalls a custodian's for its own provider's flight, and a repeat at a node that has forgotten its call. With the quota full, both got 403 and advice that they had followed already. The repeat now gets 504, as when its volumes are too many, and a new call replaces them with no quota. The custodian is told what counts, and that it can declare with no volumes. See `provider.TestAJoinThatMeetsTheQuotaSaysWhatWillPass`.
+
+The custodian's volumes are still refused then, as the documented quota says. The flight is off nominal already, and keeps its hazards. Sparing each join was not built: a flight could grow its hazard to 1,920 vertices outside the quota. Nor can the earlier volumes be redrawn with fewer vertices, since only their own outlines are excused from the drone's reach.

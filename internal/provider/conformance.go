@@ -55,13 +55,13 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 	case err != nil:
 		return nil, err
 	}
-	first := firstTry{p: p}
+	first, isJoined := firstTry{p: p}, false
 	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		if state == index.Activated {
 			return &index.Recover{ID: e.ID, Basis: basis}, nil
 		}
 		c := &index.Stray{ID: e.ID, Basis: basis, State: state, Plan: volumes}
-		if volumes == nil {
+		if isJoined = false; volumes == nil {
 			return c, nil
 		}
 		if !adds {
@@ -71,20 +71,32 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 		}
 		var err error // Each try looks afresh, so that it withdraws no declaration that has overtaken it.
 		if c.Plan, err = p.withDeclared(e, volumes); err == nil && mayDeclare(c.Plan) {
+			isJoined = c.Plan.Len() > volumes.Len()
 			return c, nil
 		} else if adds {
 			return nil, hazardTooLarge()
 		}
 		return nil, fail.ErrCallForgotten
 	}, isTemporary)
-	if err == nil {
-		first.settle(ctx, v)
-		err = errorOnLiveFlight(v)
-	}
 	if err != nil {
 		return nil, err
 	}
+	if first.settle(ctx, v); isJoined && v.Outcome == index.OverQuota {
+		return nil, joinOverQuota(v, adds)
+	}
+	if err := errorOnLiveFlight(v); err != nil {
+		return nil, err
+	}
 	return v.Entry, nil
+}
+
+// joinOverQuota is for volumes that may meet the quota only with those that they joined. A new call of the operator's joins none.
+func joinOverQuota(v *index.Verdict, adds bool) error {
+	if !adds {
+		return fail.ErrCallForgotten
+	}
+	return failure(http.StatusForbidden, v.Outcome.String(),
+		"%s. Those that are declared already count towards that, so declare with no volumes if they leave no room", v.Reason)
 }
 
 func mayDeclare(volumes *geo.Plan) bool {

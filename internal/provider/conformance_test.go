@@ -1,6 +1,8 @@
 package provider_test
 
 import (
+	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/news"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -203,5 +206,46 @@ func TestBadReports(t *testing.T) {
 			require.Equal(w, field, w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", position))).Field)
 		}
 		w.fails(404, errorOf(a.Position(w.ctx(), operator, "f")))
+	})
+}
+
+// ring is a volume of 100 vertices for the next five minutes.
+func (w world) ring(lng float64) *geo.Plan {
+	v := w.plan(time.Since(w.start), 5*time.Minute, lng).Volume(0)
+	for i := range 100 {
+		sin, cos := math.Sincos(2 * math.Pi * float64(i) / 100)
+		v.Polygon = append(v.Polygon, geo.LngLat{Lng: lng + cos/1000, Lat: sin / 1000})
+	}
+	v.Center, v.RadiusM = geo.LngLat{}, 0
+	plan, err := geo.NewPlan([]geo.Volume{v})
+	require.NoError(w, err)
+	return plan
+}
+
+func TestAJoinThatMeetsTheQuotaSaysWhatWillPass(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.Quotas.Hazards = 1 }}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Hour, 0.01))
+		declare := func(ctx context.Context, flight string, volumes *geo.Plan) error {
+			return errorOf(a.Declare(ctx, operator, flight, index.Contingent, volumes))
+		}
+		w.file(a, operator, "other", w.request(0.05))
+		require.NoError(w, errorOf(a.Activate(w.ctx(), operator, "other", "")))
+		large, err := geo.NewPlan(append(w.ring(0.05).Volumes(), w.ring(0.051).Volumes()...))
+		require.NoError(w, err)
+		require.NoError(w, declare(w.ctx(), "other", large))
+		first := a.Index.Seq()
+		require.NoError(w, declare(w.try(a, "lost", 0), "f", w.ring(0.01)))
+
+		refusal := w.fails(403, errorOf(a.DeclareInCustody(w.ctx(), admin, f.Entry.ID, index.Contingent, w.ring(0.012))))
+		require.Contains(w, refusal.Message, "no volumes")
+		require.NoError(w, errorOf(a.DeclareInCustody(w.ctx(), admin, f.Entry.ID, index.Contingent, nil)))
+
+		for range 2 { // The node forgets its calls.
+			w.wait(61 * time.Second)
+			require.NoError(w, a.PutTerms(w.try(a, "another", 0), admin, nil))
+		}
+		w.fails(504, declare(w.try(a, "alarm", first), "f", w.ring(0.012)))
+		require.NoError(w, declare(w.try(a, "new alarm", 0), "f", w.ring(0.012)))
 	})
 }
