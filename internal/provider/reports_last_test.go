@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider"
 )
 
@@ -137,6 +138,7 @@ func TestALandingThatIsHeldUpAtARivalSilencesNoAlarm(t *testing.T) {
 }
 
 func TestABounceRaisesNoAlarmIfASiblingHasHeardTheDroneSettle(t *testing.T) {
+	effort.NeedsFull(t)
 	for _, settlesAt := range []string{"alpha-1", "alpha-2", "alpha-3"} {
 		for wait := time.Duration(0); wait < 3*time.Second; wait += time.Second / 2 { // The nodes speak in turns of 3 s.
 			inPool(t, options{Nodes: 3}, func(w world) {
