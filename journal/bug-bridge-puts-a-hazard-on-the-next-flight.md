@@ -22,3 +22,5 @@ Two other rules were weighed and not built. Leaving when the drone is parked on 
 - It read each flight that ever has the pad, and at a hub of 60 never reached the right one. It now reads those that have it now.
 
 Each has a test in `next_test.go`, which fails on the first version.
+
+**The second version failed one too, in two ways.** A spare with a lost drone's id flew the next flight, and the command ended the lost drone's flight, with its declared volumes. It now leaves only a flight that is closed, and whose drone cannot have been swapped. And a drone whose height wobbled as it stood armed was reported from the air. After its plan, doubt alone no longer puts a drone that has landed in the air. See `TestASparesNextFlightDoesNotEndALostDronesFlight` and `TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard`.

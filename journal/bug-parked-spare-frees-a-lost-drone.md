@@ -13,3 +13,5 @@
 **Test.** `mavlink.TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone`. Both of its cases fail without the fix.
 
 **The first version failed an independent test.** ArduPilot gives no landed state until it is asked, and `armed` then stood for flying. So a spare that was first heard armed on its pad was still reported. A stranger must now say that it is in the air, or have moved since it was armed. The test has a third case for that.
+
+**The second version failed one too, in two ways.** It had dropped the 5 s with no disarmed heartbeat, so two frames of the lost drone vouched for a parked spare. And a drone that gives no landed state, and held still after a new battery, was never reported. The 5 s are back, and with no landed state 15 s of being armed count as flying. A spare that stands armed for that long on a one-way link gives the same telemetry, and is reported. See the test's fourth case, and `TestADroneThatHoldsWithANewBatteryAndNoLandedStateIsReported`.

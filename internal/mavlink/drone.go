@@ -197,7 +197,7 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		alone.flew = !alone.since.IsZero() && d.armedAt.After(alone.since)
 	}
 	switch {
-	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow, now) && !d.strangerFlies(at):
+	case d.stage == flying && d.identity.isStranger(d.clock.booted, at, slow, now) && !d.strangerFlies(at, now):
 		return replaced
 	case d.identity.leaps(at, d.saysFlying(now) || d.stand.left, d.armedAt, now):
 		if d.stage == waiting { // Neither has flown, so whichever is left in the end is the flight's.
@@ -212,20 +212,6 @@ func (d *drone) whose(at client.Position, slow bool, now time.Time) doubt {
 		return twoDrones
 	}
 	return noDoubt
-}
-
-// strangerFlies reports whether a stranger has itself shown that it flies. It is then reported,
-// since only reports move a hazard, and it may be the drone with a new battery.
-// Being armed is not enough, since a spare can be armed on its pad before it has been asked for its landed state.
-func (d *drone) strangerFlies(at client.Position) bool {
-	i := &d.identity
-	if !d.saysArmed || !d.armedAt.After(i.strangerAt) {
-		i.strangersStand = stand{}
-		return false
-	}
-	i.strangersStand.see(at)
-	saysAloft := d.saysLanded != common.MAV_LANDED_STATE_UNDEFINED && d.saysLanded != common.MAV_LANDED_STATE_ON_GROUND
-	return i.strangersStand.left || saysAloft && d.heard[(&common.MessageExtendedSysState{}).GetID()].last.After(i.strangerAt)
 }
 
 // take moves the drone to a position that is beyond doubt.

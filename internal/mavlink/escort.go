@@ -98,7 +98,7 @@ func (e *escort) report(ctx context.Context) {
 	e.mu.Lock()
 	at, now := e.drone.report, time.Now()
 	// After its plan, a drone that is reported from the air gets a hazard.
-	isNeedless := at.Status == client.StatusAirborne && hasRunOut(e.flight, now) && (e.next.flight != "" || !e.drone.mayBeLeaving(now))
+	isNeedless := at.Status == client.StatusAirborne && hasRunOut(e.flight, now) && (e.next.flight != "" || !e.drone.hasLeft(now))
 	e.mu.Unlock()
 	if isNeedless || !at.Time.After(e.reported) || !timely(at.Time, now) {
 		return

@@ -37,7 +37,10 @@ type handover struct {
 func (e *escort) lookForNextFlight(ctx context.Context) {
 	e.mu.Lock()
 	now, lately := time.Now(), slices.Clone(e.drone.lately)
-	wanted := hasRunOut(e.flight, now) && !e.next.isSure && e.drone.mayBeLeaving(now)
+	wanted := hasRunOut(e.flight, now) && e.drone.mayBeLeaving(now)
+	if !wanted {
+		e.next = handover{}
+	}
 	e.mu.Unlock()
 	if !wanted {
 		return
@@ -50,7 +53,7 @@ func (e *escort) lookForNextFlight(ctx context.Context) {
 	if e.lookedAt = time.Now(); flight == "" || flight != e.next.flight {
 		e.next = handover{flight: flight, from: at}
 	}
-	e.next.isSure = flight != "" && apartM(e.next.from, at) >= togetherM
+	e.next.isSure = e.next.isSure || flight != "" && apartM(e.next.from, at) >= togetherM
 }
 
 // flightThatReports returns another live flight whose latest report is one of some positions, and that position.
@@ -94,6 +97,9 @@ func isAnswerFor(answer, heard client.Position) bool {
 func (d *drone) remember(at client.Position) {
 	d.lately = append(slices.DeleteFunc(d.lately, func(old client.Position) bool { return at.Time.Sub(old.Time).Abs() > heardLately }), at)
 }
+
+// hasLeft reports whether anything but doubt puts the drone in the air.
+func (d *drone) hasLeft(now time.Time) bool { return d.stage == flying || d.saysFlying(now) }
 
 // mayBeLeaving is false for a drone that has landed and is disarmed, even while a reboot leaves its ground unproved.
 func (d *drone) mayBeLeaving(now time.Time) bool {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -88,6 +89,35 @@ func TestFlightsThatHaveThePadLaterAreNotRead(t *testing.T) {
 		r.takeOff()
 		require.Zero(r, read)
 		require.Equal(r, client.StatusGround, r.last().Status)
+	})
+}
+
+func TestASparesNextFlightDoesNotEndALostDronesFlight(t *testing.T) {
+	for _, state := range []string{client.StateContingent, client.StateCancelled} {
+		simulate(t, func(r *rig) {
+			r.flight.Volumes = []client.Volume{over(0, 0, 30), over(170, 0, 40)}
+			r.run(Bridge{})
+			r.loseAndSwap(17)
+			r.flight.State, r.northM = state, 100
+			r.reportsAsWell(func(at truth) truth { return at })
+			r.takeOff()
+			r.move(5, 0, 3)
+			require.Zero(r, r.ends)
+			require.True(r, r.last().Time.Before(r.booted))
+			r.failure = nil // It may leave, and say that its drone was not seen to land.
+		})
+	}
+}
+
+func TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.armed, r.reports = true, nil
+		r.alter = changing(func(m *common.MessageGlobalPositionInt) { m.Vz = 100 })
+		r.stay(5)
+		for _, at := range r.reports {
+			require.Equal(r, client.StatusGround, at.Status)
+		}
 	})
 }
 

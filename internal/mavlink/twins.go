@@ -16,6 +16,8 @@ const (
 	clockJitter = 300 * time.Millisecond
 	// Two positions of one drone are at most slackM apart, beyond what it covers at slackMS over the speed that it states.
 	slackM, slackMS = 10, 10
+	// Twins' positions are unexplained at least every stepGap. That must go on for stepsLast, which is under correctedAfter.
+	stepGap, stepsLast = 1200 * time.Millisecond, 2500 * time.Millisecond
 )
 
 // twins is the evidence of two drones that cannot be told apart.
@@ -124,11 +126,11 @@ type steps struct {
 
 // add reports whether the run has gone on for longer than one drone's can, even on links that overtake each other.
 func (s *steps) add(now time.Time) (lasting bool) {
-	if now.Sub(s.last) > maxGap {
+	if now.Sub(s.last) > stepGap {
 		*s = steps{first: now}
 	}
 	s.last, s.count = now, s.count+1
-	return s.count > 2 && now.Sub(s.first) >= overtakenFor
+	return s.count > 2 && now.Sub(s.first) >= stepsLast
 }
 
 // isUnexplained reports whether two positions are further apart than their speeds allow.

@@ -158,6 +158,38 @@ func TestATwinInTheAirIsNotReportedWhileBothAreHeard(t *testing.T) {
 	}
 }
 
+func TestADroneThatHoldsWithANewBatteryAndNoLandedStateIsReported(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.alter = losing[*common.MessageExtendedSysState]
+		r.run(Bridge{})
+		r.loseAndSwap(17)
+		r.truth, r.armed = truth{northM: 900, upM: 40}, true
+		r.stay(18)
+		require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+	})
+}
+
+func TestAGlitchOnTwoMergedLinksIsNoTwin(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.run(Bridge{Landings: 1})
+		r.takeOff()
+		r.move(35, 10, 0)
+		r.delays = func() []int {
+			r.sequence += 170 // The links number their frames apart.
+			return []int{0, 2}
+		}
+		r.stay(2)
+		r.northM += 40
+		r.stay(1)
+		r.northM -= 40
+		r.stay(2)
+		r.mend()
+		r.land()
+		r.stay(20)
+		require.Equal(r, 1, r.ends)
+	})
+}
+
 func TestAFixThatShiftsInFlightAfterADropoutIsNoTwin(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.run(Bridge{Landings: 1})
@@ -212,6 +244,15 @@ func TestASpareThatStaysOnItsPadIsNeverReportedAsALostDrone(t *testing.T) {
 			r.armed, r.alter = true, losing[*common.MessageExtendedSysState]
 			r.stay(8)
 			r.armed = false
+			r.mend()
+		},
+		"heard between words of the lost drone": func(r *rig) {
+			r.stay(6)
+			r.alter = func(m message.Message) bool {
+				changing(func(m *common.MessageHeartbeat) { m.BaseMode = common.MAV_MODE_FLAG_SAFETY_ARMED })(m)
+				return changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_IN_AIR })(m)
+			}
+			r.stay(1)
 			r.mend()
 		},
 		"armed with an unsteady height": func(r *rig) {
