@@ -20,7 +20,7 @@
 
 No drone of the load had reported after a cancellation, so one in seven of `aloft` now does. With a node built to drop such reports, `bench aloft --scale 0.02 --duration 8s --seed 1` broke *keeps its sky* 103 times. The flight is cancelled before its first report. After a later cancellation, the 500 m hazard that it leaves would cover all of a 7 s flight, and hide that fault.
 
-**False alarms.** None in 21 fault runs of 12 to 60 s on a busy machine. Five had only three cores, and three had only twins. Two had timelines that said `unrecorded`, 22 in all. No fault run has a closed pad refuse a recorded flight, so only the doctored records try those rules.
+**False alarms.** None in 28 fault runs of 12 to 60 s on a busy machine. Five had only three cores, and three had only twins. Four had timelines that said `unrecorded`, 29 in all, and each time every node had been interrupted. So the demand on the healed pool was tried on 58 other timelines that had an uninterrupted node, and all met it. No fault run has a closed pad refuse a recorded flight, so only the doctored records try those rules.
 
 **Cost.** None in the product. Each of the other six mishaps is drawn a seventh less often.
 

@@ -19,6 +19,13 @@ A test that is replaced must be as strict as before, and is checked by someone w
 | 5abfe5bc | The simulation's `flipBit` | Passes over the file `lagged` | As strict. That file is always empty |
 | 29291334 | `TestAnAcceptedLossResumesFromAMirrorsLogIfThatIsTheLongest` | Waits until the entry is stored | As strict. It only makes sure of its set-up |
 
+Two later commits were read in the same way.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 6f01b436 | `TestAChangeOfAnOperatorBeforeARestoreIsMadeOnTheBackupsSettings` writes its early changes as records | As strict. They have 89deb96's key and form, and the demands of the restore are the same. Two other tests of that commit demand more than before |
+| 4ea05e1e | The checker and the index's model let a closed pad refuse the change of a drone that has landed on it | The checker excuses no more than the new rule. The model asks the product's `saysGroundAtPad`, as it already asked `mayHaveLeft`, so only the tests in `takeoff_test.go` can find a mistake in those. That was not tightened |
+
 ## What the reading found beside
 
 `TestAgainstBruteForce` failed at its 244th schedule, where CI runs fewer. The model was wrong. For a change whose whole plan was over, it took the least delay and searched no further, while the index rightly granted the earliest clear one. The model now searches too, and that schedule is in its `testdata`.
