@@ -3,6 +3,7 @@ package mavlink
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -248,6 +249,30 @@ func TestAFlightThatIsClosedInTheAir(t *testing.T) {
 			r.stay(15)
 			require.Equal(r, c.ends, r.ends)
 			require.True(r, r.finished)
+		})
+	}
+}
+
+func TestACancelledFlightsReportsAreNoFailure(t *testing.T) {
+	const failing = "Airpact: reports are not getting through"
+	for _, afterAnOutage := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			r.run(Bridge{Landings: 1})
+			r.takeOff()
+			r.flight.State = client.StateCancelled
+			if afterAnOutage {
+				r.frozen = true
+				r.move(15, 10, 0)
+				require.Contains(r, r.texts, failing)
+				r.mend()
+				r.move(7, 10, 0)
+			}
+			texts, news, reports := len(r.texts), len(r.news), len(r.reports)
+			r.move(20, 10, 0)
+			require.Contains(r, r.texts[texts:], "Airpact: flight is cancelled, no clearance")
+			require.NotContains(r, r.texts[texts:], failing)
+			require.NotContains(r, strings.Join(r.news[news:], "\n"), "failed")
+			require.GreaterOrEqual(r, len(r.reports)-reports, 19, "its hazard follows the reports")
 		})
 	}
 }

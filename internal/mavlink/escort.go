@@ -92,7 +92,7 @@ func (e *escort) hear(f frame.Frame) {
 }
 
 // report sends the newest position. None is queued, since a newer one says more.
-// A closed flight's reports get 410, but still move its hazard.
+// A closed flight's reports get 410, but still move its hazard. So they have got through.
 func (e *escort) report(ctx context.Context) {
 	e.lookForNextFlight(ctx)
 	e.mu.Lock()
@@ -104,22 +104,21 @@ func (e *escort) report(ctx context.Context) {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)
-	overtaken := client.StatusOf(err) == http.StatusGone && at.Status == client.StatusGround // By the flight's end.
-	if overtaken || errors.Is(ctx.Err(), context.Canceled) {
+	if errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
-	outcome := "reporting: " + at.Status
+	isClosed, outcome := client.StatusOf(err) == http.StatusGone, "reporting: "+at.Status
 	e.mu.Lock()
 	if client.StatusOf(err) != http.StatusBadRequest {
 		e.vouchedAt = time.Now()
 	}
-	if err == nil {
+	if err == nil || isClosed {
 		e.reported, e.failingSince = at.Time, time.Time{}
 	} else if outcome = "a report failed: " + err.Error(); e.failingSince.IsZero() {
 		e.failingSince = at.Time
 	}
 	e.mu.Unlock()
-	if outcome != e.outcome {
+	if outcome != e.outcome && !isClosed { // The pilot has a warning of that.
 		e.outcome = outcome
 		e.say(outcome)
 	}

@@ -297,7 +297,7 @@ func (r *rig) Declare(ctx context.Context, _ string, word client.Declaration) (*
 
 func (r *rig) ReportPosition(ctx context.Context, _ string, at client.Position) (*client.PositionResult, error) {
 	flight, err := r.call(ctx, func() { r.reports = append(r.reports, at) })
-	if err == nil && flight.State == client.StateEnded {
+	if err == nil && (flight.State == client.StateEnded || flight.State == client.StateCancelled) {
 		return nil, &client.Error{Status: http.StatusGone}
 	}
 	return &client.PositionResult{}, err
