@@ -63,7 +63,7 @@ func (l *lastWords) log(p *Provider) {
 	words := l.ofSilentDrones()
 	for id, at := range p.positions.silentAloft() { // The node that answered it may have stopped.
 		if r := words[id]; at.Time > r.Time {
-			words[id] = report{Position: at, pass: r.pass}
+			words[id] = report{Position: at, pass: r.passInForce(p.index.Get(id))}
 		}
 	}
 	for id, r := range words {
@@ -83,6 +83,15 @@ func (l *lastWords) log(p *Provider) {
 			p.announce(sight)
 		}
 	}
+}
+
+// passInForce returns a report's pass, unless that has been replaced. e may be nil.
+// A shared position borrows it only for a proof, and must not be dropped with it.
+func (r report) passInForce(e *index.Entry) []byte {
+	if e == nil || !r.isAdmittedBy(e) {
+		return nil
+	}
+	return r.pass
 }
 
 // silentAloft returns the positions from the air that nothing has followed for lastWordAfter.

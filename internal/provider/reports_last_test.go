@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/access"
 )
 
 // unshared is a network that loses all that a node sends.
@@ -151,5 +152,44 @@ func TestABounceRaisesNoAlarmIfASiblingHasHeardTheDroneSettle(t *testing.T) {
 				}), "at %s, after %v", settlesAt, wait)
 			})
 		}
+	}
+}
+
+// The two nodes that outlive the bounce's have each answered a report that came with the drone's first pass.
+func TestASharedBounceRaisesItsAlarmAfterAPassWasReplaced(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		inPool(t, options{Nodes: 3}, func(w world) {
+			a, stopped, rival := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("bravo-1")
+			acme := provider.Caller{Operator: "acme"}
+			issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			w.file(a, acme, "f", w.request(inAlpha))
+			f, err := a.Activate(w.ctx(), acme, "f", "")
+			require.NoError(w, err)
+			send := func(n *node, position provider.Position) {
+				require.NoError(w, errorOf(n.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, position)))
+			}
+			for _, n := range []*node{a, w.Node("alpha-3")} {
+				w.wait(time.Second)
+				send(n, at(inAlpha))
+			}
+			if replaced {
+				require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+				f, err = a.Flight(w.ctx(), acme, "f")
+				require.NoError(w, err)
+			}
+			w.wait(2 * time.Second)
+			send(stopped, at(inAlpha))
+			w.wait(time.Second)
+			ground := at(inAlpha)
+			ground.OnGround = true
+			w.wait(time.Second / 10)
+			send(stopped, at(inAlpha))
+			send(rival, ground)
+			w.wait(time.Second / 10)
+			stopped.Kill()
+			w.wait(90 * time.Second)
+			require.NotEmpty(w, a.Index.Hazards(f.Entry.ID), "replaced: %t", replaced)
+		})
 	}
 }
