@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -234,8 +235,8 @@ func TestACustodianHearsThatItsDeclarationWasUndone(t *testing.T) {
 	}
 }
 
-func TestADeclarationThatStandsIsNotFlaggedAfterASnapshot(t *testing.T) {
-	flagged := false
+// flaggedAfterASnapshot reports whether a declaration that stands is flagged, if its node misses so many later ones.
+func flaggedAfterASnapshot(t *testing.T, later int) (flagged bool) {
 	inPool(t, options{}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("bravo-1")
 		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
@@ -243,11 +244,22 @@ func TestADeclarationThatStandsIsNotFlaggedAfterASnapshot(t *testing.T) {
 		w.Weaken()
 		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
 		a.Kill()
-		w.declareAsCustodian(b, id, inBravo)
+		for range later {
+			w.declareAsCustodian(b, id, inBravo)
+		}
 		w.ForgetBranches()
 		a.Restart(w.T)
 		w.wait(3 * time.Second)
 		flagged = w.read(a, "f").Undone
 	})
-	require.False(t, flagged)
+	return flagged
+}
+
+func TestADeclarationThatStandsIsNotFlaggedAfterASnapshot(t *testing.T) {
+	require.False(t, flaggedAfterASnapshot(t, 1))
+	require.False(t, flaggedAfterASnapshot(t, 15))
+}
+
+func TestKnownIssueSixteenLaterDeclarationsAndASnapshotCallOneUndone(t *testing.T) {
+	known.Issue(t, !flaggedAfterASnapshot(t, 16), "a declaration that no fork has touched is flagged undone")
 }
