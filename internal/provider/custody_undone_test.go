@@ -235,14 +235,19 @@ func TestACustodianHearsThatItsDeclarationWasUndone(t *testing.T) {
 	}
 }
 
-// flaggedAfterASnapshot reports whether a declaration that stands is flagged, if its node misses so many later ones.
-func flaggedAfterASnapshot(t *testing.T, later int) (flagged bool) {
+func (w world) declareOwn(n *node) {
+	require.NoError(w, errorOf(n.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+}
+
+// flaggedAfterASnapshot reports whether an alarm that stands is flagged, if its node misses so many later declarations.
+func flaggedAfterASnapshot(t *testing.T, alarm func(world, *node), later int) (flagged bool) {
 	inPool(t, options{}, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("bravo-1")
 		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
 		w.wait(time.Second)
 		w.Weaken()
-		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		alarm(w, a)
+		require.Equal(w, index.Nonconforming, a.Index.Get(id).State)
 		a.Kill()
 		for range later {
 			w.declareAsCustodian(b, id, inBravo)
@@ -256,10 +261,16 @@ func flaggedAfterASnapshot(t *testing.T, later int) (flagged bool) {
 }
 
 func TestADeclarationThatStandsIsNotFlaggedAfterASnapshot(t *testing.T) {
-	require.False(t, flaggedAfterASnapshot(t, 1))
-	require.False(t, flaggedAfterASnapshot(t, 15))
+	require.False(t, flaggedAfterASnapshot(t, world.declareOwn, 1))
+	require.False(t, flaggedAfterASnapshot(t, world.declareOwn, 15))
 }
 
 func TestKnownIssueSixteenLaterDeclarationsAndASnapshotCallOneUndone(t *testing.T) {
-	known.Issue(t, !flaggedAfterASnapshot(t, 16), "a declaration that no fork has touched is flagged undone")
+	known.Issue(t, !flaggedAfterASnapshot(t, world.declareOwn, 16), "a declaration that no fork has touched is flagged undone")
+}
+
+func TestKnownIssueADeclarationAndASnapshotCallAReportsAlarmUndone(t *testing.T) {
+	stray := func(w world, n *node) { w.report(n, at(inBravo+0.01)) }
+	require.False(t, flaggedAfterASnapshot(t, stray, 0))
+	known.Issue(t, !flaggedAfterASnapshot(t, stray, 1), "an alarm that no fork has touched is flagged undone")
 }

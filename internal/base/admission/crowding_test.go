@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 // modelLog applies one write at a time, after a round trip.
@@ -27,10 +30,12 @@ func newModelLog(trip, perWrite time.Duration) *modelLog {
 	return &modelLog{scheduler: New(3), trip: trip, perWrite: perWrite, served: map[string][]time.Duration{}}
 }
 
-func (l *modelLog) write(name string) {
+func (l *modelLog) write(name string) { l.writeAt(l.scheduler, name) }
+
+func (l *modelLog) writeAt(node *Scheduler, name string) {
 	ticket, began := &Ticket{Context: context.Background()}, time.Now()
 	defer ticket.Leave()
-	placed := ticket.Enter(l.scheduler, Caller{Name: name}, Write) == nil && ticket.Place() == nil
+	placed := ticket.Enter(node, Caller{Name: name}, Write) == nil && ticket.Place() == nil
 	l.mu.Lock()
 	var took time.Duration
 	if placed {
@@ -76,6 +81,45 @@ func TestABurstWaitsInItsOwnLineAndNotInTheLog(t *testing.T) {
 		l.all.Wait()
 		require.Empty(t, l.refused, "the operator has all its places again")
 	})
+}
+
+// burstAtEveryNode has one operator at each of five providers, of three nodes each, send 15,000 writes between them in 2 s.
+// The log takes 2,000 a second. It returns the waits of a bystander, which writes every 100 ms for 10 s from their start.
+func burstAtEveryNode(t *testing.T) (waits []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newModelLog(50*time.Millisecond, time.Second/2000)
+		for i := range 15 {
+			node, name := New(3), fmt.Sprint("large-", i/3)
+			l.all.Go(func() {
+				l.writeAt(node, name)
+				time.Sleep(time.Second)
+				for range 1000 {
+					l.all.Go(func() { l.writeAt(node, name) })
+					time.Sleep(2 * time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		for range 100 {
+			l.all.Go(func() { l.write("small") })
+			time.Sleep(100 * time.Millisecond)
+		}
+		l.all.Wait()
+		waits = l.served["small"]
+	})
+	return waits
+}
+
+func TestABurstAtEveryNodeRefusesNoBystanderAndPasses(t *testing.T) {
+	waits := burstAtEveryNode(t)
+	require.Len(t, waits, 100)
+	require.Less(t, slices.Max(waits), patience)
+	require.Less(t, slices.Max(waits[70:]), 60*time.Millisecond)
+}
+
+func TestKnownIssueBurstsAtEveryProviderHoldUpOtherOperators(t *testing.T) {
+	longest := slices.Max(burstAtEveryNode(t))
+	known.Issue(t, longest <= 250*time.Millisecond, "an operator with ten writes a second waited %v", longest)
 }
 
 func TestAFarLeaderCostsAnOperatorOfUsualSizeNothingMore(t *testing.T) {
