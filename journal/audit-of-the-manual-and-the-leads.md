@@ -27,10 +27,11 @@ The 48 have [a table of their own](weakened-promises.md). Every test there exist
 | J50, a false date | Fixed | `TestOneLiarHidesNoStallFromHistory` |
 | J53, dropped notifications | Fixed; listed | `TestWhatANotifierOwedIsPostedByTheNext`, *ACancelledIntentThatASnapshotSkipsIsNeverPosted* |
 | J59, reads under `certified_only` | Fixed | `TestUnderCertifiedOnlyNoReadShowsWhatWaitsBeforeAMove` |
-| J60, a standing declaration | Fixed for a flight's last 16 | `TestADeclarationThatStandsIsNotFlaggedAfterASnapshot` |
+| J60, a standing declaration | Fixed for a flight's last 16; [the rest is listed](bug-standing-declaration-is-flagged.md#what-remains) | `TestADeclarationThatStandsIsNotFlaggedAfterASnapshot`, *SixteenLaterDeclarationsAndASnapshotCallOneUndone*, *ADeclarationAndASnapshotCallAReportsAlarmUndone* |
 | J63, old data | Fixed; listed | `TestRepeatingARevocationOfV040ReplacesThePassesThatItLeft`, *ANewNodeCannotJoinABookWhoseFoundingV040Dropped* |
 | Ten times the capacity | Fixed; listed | `TestOnceAnOverloadHasPassedAHiccupRefusesNobody`, *RefusalsAreWorkThatNoShareBounds* |
-| `contested` and `burst` on 18 cores | **Not settled** | [No answer was wrong](bursts.md#too-few-cores-the-pool-or-the-generator), but others wait seconds in a burst. It is a missed target, with no test or row |
+| `contested` and `burst` on 18 cores | [No collapse was found](bursts.md#slow-or-a-collapse), but others wait. Listed | `TestABurstAtEveryNodeRefusesNoBystanderAndPasses`, *BurstsAtEveryProviderHoldUpOtherOperators* |
+| Eight stalled seeds | Four fixed, one listed, three only slow | [Their causes](eight-stalled-seeds.md) |
 | 30 s of history lost | Its likely cause is fixed; listed | `TestAMinuteInWhichEveryNodeLosesItsDiskInTurnIsKept`, *AMinuteThatNoNodeSawWholeIsLost* |
 | Four answers went back to `majority` | Two likely causes: one fixed, one listed | `TestACertifiedAnswerStaysCertifiedAfterEveryNodeIsKilled`, *ARivalCallsACertifiedAnswerMajority* |
 | A hazard missing after an upgrade | Its likely cause is listed | *AStrayThatReturnedBeforeAnUpgradeRecoversUnasked* |

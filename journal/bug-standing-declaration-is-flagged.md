@@ -11,3 +11,16 @@
 **Cost.** Up to 10 bytes for each of those in a flight that has been declared.
 
 **Test.** `provider.TestADeclarationThatStandsIsNotFlaggedAfterASnapshot`.
+
+## What remains
+
+A declaration is still flagged falsely behind 16 later ones, and behind one before the gate. An alarm that a report raised has no name at all, so one later declaration is enough. Each needs a `majority` answer and a node that starts from a snapshot. The flag errs on the safe side: its operator is told to declare or report again.
+
+| Attempt | Result |
+|---|---|
+| Keep 256 names | 16 later declarations pass. It only moves the limit, changes the index's state, and leaves the alarm flagged |
+| Believe whatever cannot be disproved | Both false flags go. But both tests `TestASnapshotAndALaterDeclarationHideNoLoss…` then miss a true loss |
+
+Two fixes are left to try, and neither was built: naming alarms as declarations are named, and asking two rivals for the log's hash at that place. The first changes the index's state, and the second needs a new message.
+
+**Test.** `TestKnownIssueSixteenLaterDeclarationsAndASnapshotCallOneUndone` and `TestKnownIssueADeclarationAndASnapshotCallAReportsAlarmUndone`.

@@ -79,4 +79,37 @@ Independent testing of 89deb96 on 18 cores had `bench contested` fail 82,712 req
 | Their median before it, ms | 54; 82; 48 | 52; 46; 46 |
 | Their median from 3 s after it, ms | 943; 90; 51 | 73; 75; 56 |
 
-With enough files, no burst failed a request, so that collapse was most likely the generator's. Of the six contested runs, the one that collapsed had a generator that was 2.5 s late, and the links between providers run through it. In the other five, the first failures that we kept were 429s. No answer was wrong. Other operators still wait seconds during a burst. That is slowness, and is not mended.
+With enough files, no burst failed a request, so that collapse was most likely the generator's. Of the six contested runs, the one that collapsed had a generator that was 2.5 s late, and the links between providers run through it. In the other five, the first failures that we kept were 429s. No answer was wrong. Other operators still wait seconds during a burst. That is not mended.
+
+## Slow, or a collapse?
+
+We ran five single nodes and the generator on four cores of a busy machine, at 9d0ea73e, with `--nodes 1 --round-trip 30ms --seed 1`. Each row is one run, and all are void. The larger bursts had 75 other writes and 500 or 1,000 queries a second. No answer was wrong.
+
+| `burst`, flights moved | Others' p99 before; during; from 3 s after, ms | Failed |
+|---|---|---|
+| 750 | 56; 64; 56 | 0 |
+| 3,000 | 138; 228; 60 | 0 |
+| 7,500 | 102; 837; 84 | 0 |
+| 9,000, with `--bare` | 55; 1,549; 116 | 0 |
+
+| `contested`, writes a second | Ordinary p99; query p99, ms | Failed |
+|---|---|---|
+| 500 | 107; 75 | 0 |
+| 3,000 | 1,889; 1,537 | 37 of the 30,235 contested writes, and nothing else |
+| 6,000, with `--bare` | Some failed; 2,293 | 4,153 of 60,233 contested writes, and 7 of 420 ordinary ones. No query or cancellation |
+
+The first failure at each provider was 429 `over_share`. With `--bare` a provider has one operator, so the ordinary writes were the flooder's own. The generator was 1.4 s late in that run, and 13 writes had no outcome. `contested` has no quiet end, so it does not show a recovery.
+
+So these runs show no collapse: whoever sends too much is refused, and the waits end with a burst. But [promise 11](../docs/promises.md) says that no operator slows the others beyond tens of milliseconds, and that is broken.
+
+**Cause.** A node narrows an operator to no less than 100 writes a second for each processor, and knows nothing of other nodes. Fifteen nodes of three processors thus let in 4,500 a second. If the pool applies fewer, the wait grows, and the least number of places grows with it, until 2,880 writes are in the log.
+
+`admission.TestKnownIssueBurstsAtEveryProviderHoldUpOtherOperators` has those 15 nodes and a model of a log that applies 2,000 writes a second, on simulated time. A bystander waits 1.4 s, against the target of 250 ms. `TestABurstAtEveryNodeRefusesNoBystanderAndPasses` shows that it is never refused, and that its waits come back.
+
+| Attempt | The bystander's longest wait | How it failed |
+|---|---|---|
+| Narrow to 8 places for each processor, whatever the wait | 729 ms | The first 100 ms let too many in. And a far leader gets an ordinary operator refused |
+| That, and begin narrow | 728 ms | The same, since a quiet pool widens again |
+| Never more than 8 places for each processor | Under 250 ms | Four tests of admission fail, among them the far leader's and the one in which a large operator gets its places back |
+
+A fix is left to try: the leader tells each node its backlog, which a far leader would not raise. That needs a new message.
