@@ -86,7 +86,7 @@ func TestABurstWaitsInItsOwnLineAndNotInTheLog(t *testing.T) {
 // burstAtEveryNode has one operator at each of five providers, of three nodes each, send 15,000 writes between them in 2 s.
 // The log takes 2,000 a second. It returns the waits of a bystander, which writes every 100 ms for 10 s from their start.
 func burstAtEveryNode(t *testing.T) (waits []time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
 		l := newModelLog(50*time.Millisecond, time.Second/2000)
 		for i := range 15 {
 			node, name := New(3), fmt.Sprint("large-", i/3)
