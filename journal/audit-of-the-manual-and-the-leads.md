@@ -32,6 +32,9 @@ The 48 have [a table of their own](weakened-promises.md). Every test there exist
 | Ten times the capacity | Fixed; listed | `TestOnceAnOverloadHasPassedAHiccupRefusesNobody`, *RefusalsAreWorkThatNoShareBounds* |
 | `contested` and `burst` on 18 cores | [No collapse was found](bursts.md#slow-or-a-collapse), but others wait. Listed | `TestABurstAtEveryNodeRefusesNoBystanderAndPasses`, *BurstsAtEveryProviderHoldUpOtherOperators* |
 | Eight stalled seeds | Four fixed, one listed, three only slow | [Their causes](eight-stalled-seeds.md) |
+| `trust.md`: a node cannot tell that a change of the charter was undone | [Listed](bug-undone-change-unreported-after-snapshot.md) | *ASnapshotPastTwoChangesDropsAnUndoneOne* |
+| `promises.md`: custody passes at the wrong moment | [Listed](three-times.md) | *TwoOfThreeClocksThatStartFastPutThePresentAhead* |
+| `upgrading.md`: a seat that a gate leaves behind stops a pool of one or two, or keeps one of three at `majority` | **Not settled** | It has no row, and was not run |
 | 30 s of history lost | Its likely cause is fixed; listed | `TestAMinuteInWhichEveryNodeLosesItsDiskInTurnIsKept`, *AMinuteThatNoNodeSawWholeIsLost* |
 | Four answers went back to `majority` | Two likely causes: one fixed, one listed | `TestACertifiedAnswerStaysCertifiedAfterEveryNodeIsKilled`, *ARivalCallsACertifiedAnswerMajority* |
 | A hazard missing after an upgrade | Its likely cause is listed | *AStrayThatReturnedBeforeAnUpgradeRecoversUnasked* |

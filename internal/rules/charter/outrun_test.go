@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestAnUndoneChangeIsReportedAfterASnapshotPastTwoRivals(t *testing.T) {
@@ -20,6 +22,17 @@ func TestAnUndoneChangeIsReportedAfterASnapshotPastTwoRivals(t *testing.T) {
 	fromSnapshot, err := Parse(winner.JSON())
 	require.NoError(t, err)
 	require.True(t, reported(fromSnapshot))
+}
+
+func TestKnownIssueASnapshotPastTwoChangesDropsAnUndoneOne(t *testing.T) {
+	first := three(t)
+	s := &Standing{}
+	s.Follow(moved(t, first, 0, "loser:1"), false)
+	fromSnapshot, err := Parse(moved(t, moved(t, first, 0, "winner:1"), 0, "winner:2").JSON())
+	require.NoError(t, err)
+	s.Follow(fromSnapshot, true)
+	_, lost := s.Over(fromSnapshot)
+	known.Issue(t, len(lost) == 1, "the node cannot tell that its change was undone")
 }
 
 func TestARestartKeepsEveryUncertifiedChangeAndReportsNone(t *testing.T) {

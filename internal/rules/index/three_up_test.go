@@ -113,3 +113,13 @@ func TestKnownIssueAClockThatRestartsFastHoldsUpItsRivals(t *testing.T) {
 	s.hover(s.fly("a", flight("f", pad(0, 15*minute))), 1000)
 	known.Issue(t, s.Check("b", flight("later", pad(30*minute, hour))).Outcome == Done, "a plan for after a punctual drone's waits for one wrong clock")
 }
+
+func TestKnownIssueTwoOfThreeClocksThatStartFastPutThePresentAhead(t *testing.T) {
+	s := newSeats(t)
+	s.stop(parties...)
+	s.skew(hour, "a", "b")
+	s.start("a", "b", "c")
+	s.run(2 * second)
+	require.LessOrEqual(t, s.Now(), s.truth)
+	known.Issue(t, s.Present() <= s.truth+ClockLead, "the present is %d s ahead", (s.Present()-s.truth)/second)
+}
