@@ -10,7 +10,7 @@
 
 Two other rules were weighed and not built. Leaving when the drone is parked on the plan's last pad is wrong for a round trip that is late at its reload. Leaving when another flight holds the pad is wrong just when a late drone takes off in a neighbour's slot.
 
-**Cost.** While such a drone is armed, the command lists the operator's live flights each second. Each report can wait 2 s for that. The Go client gained `LiveFlights`. A next flight of another operator is not seen, and still gets the hazard.
+**Cost.** While such a drone is armed, the command lists the operator's live flights each second. Each report can wait 2 s for that. The Go client gained `LiveFlights`.
 
 **Test.** `mavlink.TestADroneIsLeftToItsNextFlightOnlyIfThatReportsIt` and `TestThePilotIsToldThatAPlanHasRunOutBeforeTakingOff`. Both fail without the fix.
 
@@ -24,3 +24,5 @@ Two other rules were weighed and not built. Leaving when the drone is parked on 
 Each has a test in `next_test.go`, which fails on the first version.
 
 **The second version failed one too, in two ways.** A spare with a lost drone's id flew the next flight, and the command ended the lost drone's flight, with its declared volumes. It now leaves only a flight that is closed, and whose drone cannot have been swapped. And a drone whose height wobbled as it stood armed was reported from the air. After its plan, doubt alone no longer puts a drone that has landed in the air. See `TestASparesNextFlightDoesNotEndALostDronesFlight` and `TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard`.
+
+**Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.

@@ -75,3 +75,15 @@ func TestKnownIssueANearTwinInTheAirIsReportedAsTheDrone(t *testing.T) {
 	})
 	known.Issue(t, kept, "a twin's place is reported, 120 m from a drone that has fallen silent")
 }
+
+func TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.reportsAsWell(func(at truth) truth { return at })
+		r.listTakes = 3 * time.Second
+		r.takeOff()
+		kept = r.last().Status == client.StatusGround
+	})
+	known.Issue(t, kept, "a drone on its next flight is reported to the one that has expired")
+}

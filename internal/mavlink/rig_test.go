@@ -74,6 +74,7 @@ type rig struct {
 	others map[string]func() client.Position
 	// othersStart has the second at which each gets the pad, if that is not zero.
 	othersStart map[string]int
+	listTakes   time.Duration
 	// beforeEnd runs while an end is on its way.
 	beforeEnd func()
 }
@@ -252,6 +253,15 @@ func (r *rig) Flight(ctx context.Context, _ string) (*client.Flight, error) {
 
 func (r *rig) LiveFlights(ctx context.Context) iter.Seq2[client.Flight, error] {
 	return func(yield func(client.Flight, error) bool) {
+		r.mu.Lock()
+		takes := r.listTakes
+		r.mu.Unlock()
+		select {
+		case <-time.After(takes):
+		case <-ctx.Done():
+			yield(client.Flight{}, ctx.Err())
+			return
+		}
 		var ids []string
 		_, err := r.call(ctx, func() { ids = slices.Sorted(maps.Keys(r.others)) })
 		for _, id := range ids {
