@@ -23,6 +23,8 @@ Two other rules were weighed and not built. Leaving when the drone is parked on 
 
 Each has a test in `next_test.go`, which fails on the first version.
 
-**The second version failed one too, in two ways.** A spare with a lost drone's id flew the next flight, and the command ended the lost drone's flight, with its declared volumes. It now leaves only a flight that is closed, and whose drone cannot have been swapped. And a drone whose height wobbled as it stood armed was reported from the air. After its plan, doubt alone no longer puts a drone that has landed in the air. See `TestASparesNextFlightDoesNotEndALostDronesFlight` and `TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard`.
+**The second version failed one too, in two ways.** A spare with a lost drone's id flew the next flight, and the command ended the lost drone's flight, with its declared volumes. And a drone whose height wobbled as it stood armed was reported from the air. After its plan, doubt alone no longer puts a drone that has landed in the air. See `TestASparesNextFlightDoesNotEndALostDronesFlight` and `TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard`.
+
+**The third version failed one as well.** On leaving, the command ended the old flight, to withdraw a hazard that it might have raised. With a spare, that could still withdraw an operator's declared volumes. A drone that changed flights in the air was held back and then declared. And the old command often saw a take-off one tick before the new one had reported it. The rule is now smaller: the command ends nothing, and holds back only a take-off that it has not yet reported, for two ticks or while it is matched. A drone that is truly late gets its hazard 2 s later for that. See `TestADroneThatIsInTheAirAsItsPlanEndsIsStillReported` and `TestANextFlightWhoseFirstReportComesATickLateGetsNoHazard`.
 
 **Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.

@@ -97,13 +97,12 @@ func (e *escort) follow(ctx context.Context) (over bool) {
 	landings := len(e.drone.landings)
 	down := !e.heardAt.IsZero() && !e.drone.mayBeAloft(now)
 	lost := min(now.Sub(e.heardAt), now.Sub(e.began)) > lostAfter
-	hasGoneOn, next := e.next.isSure && isClosed(flight) && !e.drone.identity.mayBeSwapped, e.next.flight
+	hasGoneOn, next := e.next.isSure && isClosed(flight), e.next.flight
 	e.mu.Unlock()
 	switch {
-	case hasGoneOn && e.end(ctx, ""): // That withdraws any hazard which was raised before the two were matched.
+	case hasGoneOn:
 		e.say("the drone has gone on to flight " + next)
 		return true
-	case hasGoneOn:
 	case isOver(flight, now):
 		if down {
 			e.announceEnd()

@@ -47,6 +47,8 @@ type escort struct {
 	heardAt      time.Time // When the autopilot was last heard.
 	vouchedAt    time.Time // When a position was last sent, and not refused. A node that is down would take no declaration either.
 	next         handover
+	sentAloft    bool      // Whether the last report was from the air.
+	aloneSince   time.Time // Since when the drone has been off the ground with no next flight.
 	lookedAt     time.Time // When the next flight was last looked for.
 	endSent      time.Time // An end may take effect even if it got no answer.
 }
@@ -97,10 +99,13 @@ func (e *escort) report(ctx context.Context) {
 	e.lookForNextFlight(ctx)
 	e.mu.Lock()
 	at, now := e.drone.report, time.Now()
-	// After its plan, a drone that is reported from the air gets a hazard.
-	isNeedless := at.Status == client.StatusAirborne && hasRunOut(e.flight, now) && (e.next.flight != "" || !e.drone.hasLeft(now))
+	isAloft := at.Status == client.StatusAirborne
+	isDue := at.Time.After(e.reported) && timely(at.Time, now) && (!isAloft || !e.holdsBack(now))
+	if isDue {
+		e.sentAloft = isAloft
+	}
 	e.mu.Unlock()
-	if isNeedless || !at.Time.After(e.reported) || !timely(at.Time, now) {
+	if !isDue {
 		return
 	}
 	_, err := e.provider.ReportPosition(ctx, e.id, at)

@@ -21,6 +21,8 @@ const (
 	samePointM, sameDate, sameHeightM = 0.05, 2 * clockJitter, 3
 	// togetherM is how far another flight's reports must follow the drone, before they are trusted to go on doing so.
 	togetherM = 20
+	// nextReportsWithin is how long another escort may take to report the same take-off.
+	nextReportsWithin = 3 * reportEvery / 2
 	// lookFor is the longest that the search holds up a report. If it fails, the drone is reported.
 	lookFor = 2 * time.Second
 )
@@ -37,9 +39,9 @@ type handover struct {
 func (e *escort) lookForNextFlight(ctx context.Context) {
 	e.mu.Lock()
 	now, lately := time.Now(), slices.Clone(e.drone.lately)
-	wanted := hasRunOut(e.flight, now) && e.drone.mayBeLeaving(now)
+	wanted := e.mayGoOn(now) && e.drone.mayBeLeaving(now)
 	if !wanted {
-		e.next = handover{}
+		e.next, e.aloneSince = handover{}, time.Time{}
 	}
 	e.mu.Unlock()
 	if !wanted {
@@ -54,6 +56,22 @@ func (e *escort) lookForNextFlight(ctx context.Context) {
 		e.next = handover{flight: flight, from: at}
 	}
 	e.next.isSure = e.next.isSure || flight != "" && apartM(e.next.from, at) >= togetherM
+	if flight != "" || !e.drone.hasLeft(now) {
+		e.aloneSince = time.Time{}
+	} else if e.aloneSince.IsZero() {
+		e.aloneSince = now
+	}
+}
+
+// mayGoOn reports whether a take-off may be another flight's. One that has been reported is followed to its landing.
+// A plan that is over may have closed its flight since that was read.
+func (e *escort) mayGoOn(now time.Time) bool {
+	return !e.sentAloft && (isClosed(e.flight) || now.After(endOf(e.flight.Volumes)))
+}
+
+// holdsBack reports whether a position from the air must wait, since it would raise a hazard that may be needless.
+func (e *escort) holdsBack(now time.Time) bool {
+	return e.mayGoOn(now) && (e.aloneSince.IsZero() || now.Sub(e.aloneSince) < nextReportsWithin)
 }
 
 // flightThatReports returns another live flight whose latest report is one of some positions, and that position.
@@ -105,11 +123,6 @@ func (d *drone) hasLeft(now time.Time) bool { return d.stage == flying || d.says
 func (d *drone) mayBeLeaving(now time.Time) bool {
 	rests := d.stage >= touchedDown && !d.saysFlying(now) && now.Sub(d.armedAt) > patience
 	return d.saysArmed || d.mayBeAloft(now) && !rests
-}
-
-// hasRunOut reports whether a flight is closed, or may have closed since it was read.
-func hasRunOut(flight *client.Flight, now time.Time) bool {
-	return isClosed(flight) || now.After(endOf(flight.Volumes))
 }
 
 func isClosed(flight *client.Flight) bool {

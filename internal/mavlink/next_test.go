@@ -60,6 +60,7 @@ func TestADroneIsLeftToItsNextFlightOnlyIfThatReportsIt(t *testing.T) {
 				require.Equal(r, isNext, r.last().Status == client.StatusGround)
 				require.Equal(r, isNext, len(r.texts) == 0, r.texts)
 				require.Equal(r, isNext, r.finished)
+				require.Zero(r, r.ends, "an end would withdraw what the operator has declared")
 			})
 		})
 	}
@@ -103,8 +104,6 @@ func TestASparesNextFlightDoesNotEndALostDronesFlight(t *testing.T) {
 			r.takeOff()
 			r.move(5, 0, 3)
 			require.Zero(r, r.ends)
-			require.True(r, r.last().Time.Before(r.booted))
-			r.failure = nil // It may leave, and say that its drone was not seen to land.
 		})
 	}
 }
@@ -115,6 +114,31 @@ func TestADroneThatWaitsArmedAfterItsPlanRaisesNoHazard(t *testing.T) {
 		r.armed, r.reports = true, nil
 		r.alter = changing(func(m *common.MessageGlobalPositionInt) { m.Vz = 100 })
 		r.stay(5)
+		for _, at := range r.reports {
+			require.Equal(r, client.StatusGround, at.Status)
+		}
+	})
+}
+
+func TestADroneThatIsInTheAirAsItsPlanEndsIsStillReported(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.flight.Volumes, r.northM = []client.Volume{over(100, 0, 20)}, 100
+		r.run(Bridge{})
+		r.reportsAsWell(func(at truth) truth { return at })
+		r.takeOff()
+		r.move(20, 0, 2)
+		require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+		require.Zero(r, r.declarations)
+	})
+}
+
+func TestANextFlightWhoseFirstReportComesATickLateGetsNoHazard(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.armed, r.reports = true, nil
+		r.move(2, 0, 3)
+		r.reportsAsWell(func(at truth) truth { return at })
+		r.move(10, 0, 3)
 		for _, at := range r.reports {
 			require.Equal(r, client.StatusGround, at.Status)
 		}

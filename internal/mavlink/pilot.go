@@ -29,7 +29,7 @@ func (e *escort) warnings(now time.Time) []string {
 		return nil
 	}
 	if e.flight.State == client.StateEnded {
-		hasNoNext := now.Sub(e.lookedAt) <= 2*patience
+		hasNoNext := e.sentAloft || now.Sub(e.lookedAt) <= 2*patience
 		if e.heardAt.IsZero() || hasNoNext && e.drone.mayBeLeaving(now) {
 			return []string{"flight has ended, no clearance"}
 		}
