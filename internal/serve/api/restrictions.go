@@ -159,7 +159,7 @@ func (s *Server) importer() Handler {
 		}
 		certified, err := lineage.AllCertified()
 		if edition, _ := strconv.ParseUint(done.Edition, 10, 64); err == nil {
-			err = lineage.RawAnswers().Tell(watched, provider.RawAnswer{Subject: set, Place: edition}, certified)
+			err = lineage.RawAnswers().TellImport(watched, provider.RawAnswer{Subject: set, Place: edition}, done.Zones, certified)
 		}
 		if err != nil {
 			return err

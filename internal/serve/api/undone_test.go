@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -124,6 +127,51 @@ func TestAZoneThatTheNextEditionLiftsIsNotCalledUndone(t *testing.T) {
 		settle()
 		require.False(t, p.says(404, "GET", "/v1/reservations/"+zone.ID.String(), "", nil))
 	})
+}
+
+func TestAnImportLiftsTheFlagOfAZoneThatItWritesAgain(t *testing.T) {
+	for _, bySuccessor := range []bool{true, false} {
+		for _, lostAdmission := range []bool{true, false} {
+			eachMemory(t, func(t *testing.T, p weakPool, settle func()) {
+				n := p.Node("alpha-1")
+				p.says(200, "PUT", "/v1/geozones/land", "", json.RawMessage(zonesOver(0)))
+				all, _ := n.Index.All()
+				zone := slices.Collect(all)[0]
+				path := "/v1/restrictions/" + zone.ID.String()
+				flagged := func() bool { settle(); return p.says(200, "GET", "/v1/reservations/"+zone.ID.String(), "", nil) }
+				importInto := func(set string, number int) {
+					edition := strconv.FormatUint(n.Index.SetEdition(zone.Authority, set).Until, 10)
+					p.says(200, "PUT", "/v1/geozones/"+set, edition, json.RawMessage(zonesOver(number)))
+				}
+				p.Weaken()
+				if bySuccessor {
+					p.Certify()
+				}
+				if lostAdmission {
+					p.says(200, "PUT", path+"/admits/"+otherUUID, "", nil)
+				} else {
+					p.says(200, "DELETE", path, zone.Token.String(), nil)
+				}
+				var saved bytes.Buffer
+				require.NoError(t, n.Backups.Save(t.Context(), "test", &saved))
+				p.Undo()
+				if bySuccessor {
+					require.NoError(t, n.Index.Succeed(n.Index.Charter()))
+					p.refill(t, &saved)
+					token, rotation := access.NewRotation(n.Index.Charter().Pool, "alpha", "provider", []byte("secret"), providertest.Key("alpha"))
+					require.NoError(t, n.Rotate(attempts.AsDuty(t.Context()), rotation, "test"))
+					n.Credentials.Provider = token
+				}
+				require.True(t, flagged())
+				importInto("sea", 5)
+				require.True(t, flagged(), "that is another set")
+				importInto("land", 0)
+				require.Equal(t, lostAdmission, flagged(), "the file says that the zone is there, and not whom it admits")
+				importInto("land", 1)
+				require.False(t, flagged())
+			})
+		}
+	}
 }
 
 func TestOnlyABareMajorityPastTheGateKeepsNotesOfRawAnswers(t *testing.T) {
