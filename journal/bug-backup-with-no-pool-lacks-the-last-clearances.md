@@ -17,6 +17,8 @@ A backup from stopped nodes' folders never had the mistake: it replays every sto
 
 **Cost.** A backup with no pool replays the log from its snapshot, and holds a second index in memory meanwhile. It may list a change that was never committed, which a restore then flags `undone` although nobody was told of it. If the seat's node runs and cannot give a backup, it must be stopped first.
 
-**What remains.** If the log cannot be replayed, the backup is as before, and the node logs a warning. Nor can a backup have an entry that no surviving disk of the provider holds.
+**What remains.** If the log cannot be replayed, the backup is as before, and the node logs a warning. Nor can a backup have an entry that no surviving disk of the provider holds. `TestKnownIssueABackupWithNoPoolLacksWhatADamagedLogHides` and `TestKnownIssueABackupWithNoPoolLacksWhatNoOwnDiskHolds` show each through to the restore.
 
-**Test.** `TestABackupFromARestartedNodeWithNoPoolHasItsLastClearance`, `TestABackupWithNoPoolHasTheFlightsThatItsNodeHasYetToApply` and `TestABackupWithNoPoolComesFromTheSeatIfThatRuns`.
+A refusal in place of the warning would leave a provider whose only node has a damaged log with no way to save its book. `airpact backup` reads stopped nodes' folders only once they have met a successor, and that too needs a sound log. A refusal that an option overrides would do, and is left to try. So is taking the missing entries from a rival's export, where one has them. Neither was built.
+
+**Test.** `TestABackupFromARestartedNodeWithNoPoolHasItsLastClearance`, `TestABackupWithNoPoolHasTheFlightsThatItsNodeHasYetToApply`, `TestABackupWithNoPoolFlagsWhatASuccessorLacks` and `TestABackupWithNoPoolComesFromTheSeatIfThatRuns`.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -64,4 +66,46 @@ func TestABackupWithNoPoolComesFromTheSeatIfThatRuns(t *testing.T) {
 			}
 		})
 	}
+}
+
+// flagsAfterABackupWithNoPool reports whether a restore into a successor flags a certified flight that the backup's node had not applied.
+// stored is given the index of the node that answered, and that of the backup's node.
+func flagsAfterABackupWithNoPool(t *testing.T, stored func(whole, own *index.Index) (*index.Index, error)) (flagged bool) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, behind := w.Node("alpha-1"), w.Node("alpha-2")
+		behind.Reconfigure(w, func(c *provider.Config) {
+			c.StoredIndex = func() (*index.Index, error) { return stored(a.Index, behind.Index) }
+		})
+		w.file(a, operator, "first", w.request(0.01))
+		w.wait(time.Second)
+		w.Weaken()
+		w.Certify()
+		behind.IndexLog.Cut(true)
+		last := w.file(a, operator, "last", w.request(0.02)).Entry
+		saved := w.backUp(behind)
+		w.Undo()
+		behind.Kill()
+		require.NoError(w, a.Index.Succeed(a.Index.Charter()))
+		w.foundBook(a)
+		behind.Reconfigure(w, func(c *provider.Config) { c.ReplacesABook = true })
+		w.restore(a, saved)
+		require.Nil(w, a.Index.Get(last.ID))
+		flagged = slices.Contains(w.undoneListed(a, false), "last")
+	})
+	return flagged
+}
+
+func TestABackupWithNoPoolFlagsWhatASuccessorLacks(t *testing.T) {
+	require.True(t, flagsAfterABackupWithNoPool(t, func(whole, _ *index.Index) (*index.Index, error) { return whole, nil }))
+}
+
+func TestKnownIssueABackupWithNoPoolLacksWhatNoOwnDiskHolds(t *testing.T) {
+	flagged := flagsAfterABackupWithNoPool(t, func(_, own *index.Index) (*index.Index, error) { return own, nil })
+	known.Issue(t, flagged, "a certified flight is gone, and is not flagged")
+}
+
+// A refusal would leave the provider with no backup at all, if the log is damaged for good.
+func TestKnownIssueABackupWithNoPoolLacksWhatADamagedLogHides(t *testing.T) {
+	flagged := flagsAfterABackupWithNoPool(t, func(_, _ *index.Index) (*index.Index, error) { return nil, errors.New("damaged") })
+	known.Issue(t, flagged, "the backup succeeded, and a certified flight is gone and is not flagged")
 }
