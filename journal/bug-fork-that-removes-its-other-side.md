@@ -23,6 +23,15 @@ B's answer is a bare list, so A must stop in both or in neither. It now stops in
 
 B could prove its word, with a checkpoint that L has signed over a log that holds a number which A has just drawn. An honest L signs none, and a bare majority stops serving after 5 s without a checkpoint. That needs a new command and message, and was not built.
 
+**A pool of three that had already forfeited.** Independent testing on real processes showed that this never stopped. The node counted and asked only the charter from before the first uncertified removal, which a forfeited pool never renews. That had five providers, or lacked a newcomer. The node now replays its stored `charter-changes` from that charter, and asks everyone who has left since. One word is enough only from a provider that left a pool of three.
+
+| Option | Outcome |
+|---|---|
+| Renew the note at each removal | Not built. A side of five that removes two, one at a time, would forget one of its two witnesses |
+| Keep the charter from before each removal in the note | Built in 30 lines, and it stopped the fork on real processes. It adds a field to a stored file, and was left out only for that: it is a fix left to land |
+
+If a change is missing, the node goes by the first charter alone, as before. That is so after 1,024 further changes, and can be at a node that skipped some with a snapshot: `TestKnownIssueANodeThatLacksAChangeOfTheCharterMissesALaterForkOfThree`. The second option would mend the first of those.
+
 **Two sides that remove each other: a fix that works, and is left to land.** Neither side accepts a connection from the other. We let a node that has forfeited accept the removed nodes' keys, for this one question, in about 20 lines of `replica/mesh` and 10 of `node`. On real processes, with the liar still serving both sides for 20 s after the cut had healed:
 
 | Pool | Removal | Before, one run | With both rules, two runs |
@@ -37,4 +46,4 @@ Four tests of removals on real processes passed, as did `mesh.TestRemovedPeerIsC
 
 **Cost.** Any two providers, removed or not, can stop a pool that has forfeited, until each administrator dismisses their word. So can the one that was removed from three: `TestKnownIssueALiarThatWasRemovedFromThreeStopsTheOtherTwo`. Each node that has forfeited dials one node of each provider every 3 s. Earlier releases drop those connections, so there is no gate.
 
-**Test.** `e2e.TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin`, `e2e.TestTheSideOfAForkOfThreeThatRemovesTheOtherStopsAndCanRejoin`, `node.TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited` and `node.TestTheWordOfTheOneRemovedFromThreeStopsANodeThatHasForfeited`. The simulation has no part for package `node`, so its test of this bug could never have seen a fix, and those on real processes replace it.
+**Test.** `e2e.TestTheSideOfAForkThatRemovesTheOtherStopsAndCanRejoin`, `e2e.TestTheSideOfAForkOfThreeThatRemovesTheOtherStopsAndCanRejoin`, `node.TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited`, `node.TestOnlyTheWordOfOneThatLeftThreeIsEnoughInAPoolThatHadAlreadyForfeited` and `node.TestTheWordOfTheOneRemovedFromThreeStopsANodeThatHasForfeited`. The simulation has no part for package `node`, so its test of this bug could never have seen a fix, and those on real processes replace it.

@@ -59,6 +59,25 @@ func (h changeFolder) save(c *charter.Charter) error {
 	return nil
 }
 
+// between returns every charter from one to another, both included, or nil if the folder lacks a step.
+func (h changeFolder) between(from, to *charter.Charter) trail {
+	steps := trail{from}
+	for c := from; c.Version < to.Version; steps = append(steps, c) {
+		var change charter.Change
+		line, err := os.ReadFile(h.file(c.Version + 1))
+		if err != nil || charter.Decode(line, &change) != nil {
+			return nil
+		}
+		if c, err = c.Changed(change); err != nil {
+			return nil
+		}
+	}
+	if !steps.last().Equal(to) {
+		return nil
+	}
+	return steps
+}
+
 // send answers one peer.
 func (h changeFolder) send(peer io.ReadWriter, uncertified ...charter.Change) {
 	var version uint64

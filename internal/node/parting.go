@@ -11,6 +11,9 @@ package node
 //
 // If the pool had three providers, the other side is the liar and the one that was removed. So that one's word alone
 // is enough. A removed liar can say the same, but a stop that an administrator ends is better than one sky cleared twice.
+//
+// A pool that has forfeited may go on removing and admitting. Its note has only the charter from before the first
+// removal, so the signed changes since then show who else has left, and from a pool of how many.
 
 import (
 	"cmp"
@@ -43,6 +46,8 @@ const (
 // parting asks and answers for one node.
 type parting struct {
 	removal   *removalNote
+	changes   changeFolder
+	steps     trail // the last that changes gave
 	routes    map[string]string
 	dismissed []string
 	// fresh returns the log's charter, once that shows all that was acknowledged before the call.
@@ -70,7 +75,7 @@ func readParting(dir string) (dismissed []string, err error) {
 // watchParting answers peers, and asks them for as long as this node has forfeited.
 func (n *node) watchParting(ctx context.Context) {
 	network := n.mesh.Network(mesh.Parting)
-	p := &parting{removal: n.removal, routes: n.config.PeerRoutes, dismissed: n.dismissedParting, visit: network.Visit}
+	p := &parting{removal: n.removal, changes: n.changes(), routes: n.config.PeerRoutes, dismissed: n.dismissedParting, visit: network.Visit}
 	p.fresh = func(ctx context.Context) (*charter.Charter, error) {
 		resets := n.indexLog.Resets()
 		err := n.indexLog.Barrier(ctx)
@@ -118,8 +123,7 @@ func (p *parting) witnesses(ctx context.Context) []string {
 	if err != nil {
 		return nil
 	}
-	before := cmp.Or(removal.Before, own)
-	removed := slices.DeleteFunc(slices.Clone(before.Providers), func(was charter.Provider) bool { return own.Provider(was.ID) != nil })
+	removed, ofThree := p.leavers(cmp.Or(removal.Before, own), own)
 	asked := slices.Concat(own.Providers, removed)
 	by := make([]string, len(asked))
 	var asking sync.WaitGroup
@@ -132,7 +136,7 @@ func (p *parting) witnesses(ctx context.Context) []string {
 	}
 	asking.Wait()
 	by = slices.DeleteFunc(by, func(id string) bool { return id == "" })
-	onlyWitness := len(before.Providers) == 3 && len(by) == 1 && own.Provider(by[0]) == nil
+	onlyWitness := len(by) == 1 && ofThree[by[0]]
 	if len(by) < 2 && !onlyWitness {
 		return nil
 	}
@@ -140,6 +144,22 @@ func (p *parting) witnesses(ctx context.Context) []string {
 		return nil
 	}
 	return by
+}
+
+// leavers returns the providers that have left since before, each as it was last listed, and which of them left a pool of three.
+func (p *parting) leavers(before, own *charter.Charter) (removed []charter.Provider, ofThree map[string]bool) {
+	if len(p.steps) == 0 || p.steps[0] != before || !p.steps.last().Equal(own) {
+		p.steps = p.changes.between(before, own)
+	}
+	ofThree = map[string]bool{}
+	for _, c := range slices.Backward(slices.Concat(trail{before}, p.steps)) {
+		for _, listed := range c.Providers {
+			if _, found := ofThree[listed.ID]; !found && own.Provider(listed.ID) == nil {
+				removed, ofThree[listed.ID] = append(removed, listed), len(c.Providers) == 3
+			}
+		}
+	}
+	return removed, ofThree
 }
 
 // listsAStranger reports whether one of a provider's nodes is in a pool with a provider that own lacks.

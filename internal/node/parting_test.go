@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -91,6 +92,62 @@ func TestTheWordOfTheOneRemovedFromThreeStopsANodeThatHasForfeited(t *testing.T)
 		require.Nil(t, witnessesOfThree(t, own, "b"), "it stays")
 		require.Nil(t, witnessesOfThree(t, own, ""), "the removed one has followed its removal")
 	}
+}
+
+// forfeited returns a node that has been through some amendments of a pool of a, b, c and d, and forfeited at the first.
+// Each step removes the provider that it names, or else admits it.
+func forfeited(t *testing.T, steps string) *parting {
+	before := founded(t)
+	own := before
+	for id := range strings.FieldsSeq(steps) {
+		if own.Provider(id) != nil {
+			own = without(t, own, id)
+			continue
+		}
+		a := own.Propose()
+		node := charter.Node{Name: id + "1", PeerAddr: id + ":1", Key: publicOf(id + "1")}
+		a.Charter.Providers = append(a.Charter.Providers, charter.Provider{ID: id, Key: publicOf(id), Nodes: []charter.Node{node}})
+		for _, p := range a.Charter.Providers {
+			a.Sign(p.ID, keyOf(p.ID))
+		}
+		var err error
+		own, err = own.Amended(a)
+		require.NoError(t, err)
+	}
+	p := &parting{removal: &removalNote{}, changes: changeFolder(t.TempDir())}
+	p.removal.known.Store(&removal{Before: before, ForfeitedAt: 9})
+	p.fresh = func(context.Context) (*charter.Charter, error) { return own, nil }
+	require.NoError(t, p.changes.save(own))
+	return p
+}
+
+// stopsOnTheWordOf reports whether a node stops if one provider says that its pool lists a stranger, and no other answers.
+func stopsOnTheWordOf(t *testing.T, p *parting, id string) (stops bool) {
+	p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+		if to.Provider != id {
+			return nil, net.ErrClosed
+		}
+		near, far := net.Pipe()
+		go (&parting{fresh: func(context.Context) (*charter.Charter, error) { return charterOf(0, "a stranger"), nil }}).answer(ctx, far)
+		return near, nil
+	}
+	synctest.Test(t, func(t *testing.T) { stops = p.witnesses(t.Context()) != nil })
+	return stops
+}
+
+func TestOnlyTheWordOfOneThatLeftThreeIsEnoughInAPoolThatHadAlreadyForfeited(t *testing.T) {
+	for steps, believed := range map[string]string{"d": "", "d c": "c", "d c e e": "c e", "d e c": "", "d c e f e": "c"} {
+		p := forfeited(t, steps)
+		for id := range strings.FieldsSeq("a b c d e f") {
+			require.Equal(t, strings.Contains(believed, id), stopsOnTheWordOf(t, p, id), "%s after %s", id, steps)
+		}
+	}
+}
+
+func TestKnownIssueANodeThatLacksAChangeOfTheCharterMissesALaterForkOfThree(t *testing.T) {
+	p := forfeited(t, "d c")
+	require.NoError(t, os.Remove(p.changes.file(p.removal.get().Before.Version+1)))
+	known.Issue(t, stopsOnTheWordOf(t, p, "c"), "the node goes on, although the one that was removed from three still clears flights")
 }
 
 // The honest provider on the other side of a fork says the same, and then the pool must not run.
