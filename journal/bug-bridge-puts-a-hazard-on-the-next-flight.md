@@ -27,4 +27,6 @@ Each has a test in `next_test.go`, which fails on the first version.
 
 **The third version failed one as well.** On leaving, the command ended the old flight, to withdraw a hazard that it might have raised. With a spare, that could still withdraw an operator's declared volumes. A drone that changed flights in the air was held back and then declared. And the old command often saw a take-off one tick before the new one had reported it. The rule is now smaller: the command ends nothing, and holds back only a take-off that it has not yet reported, for two ticks or while it is matched. A drone that is truly late gets its hazard 2 s later for that. See `TestADroneThatIsInTheAirAsItsPlanEndsIsStillReported` and `TestANextFlightWhoseFirstReportComesATickLateGetsNoHazard`.
 
+In 6 of 56 hand-overs the pilot was also told `no clearance` as the command left, since one last search failed. A sure match now stands. See `TestThePilotIsNotWarnedAsTheCommandLeavesForTheNextFlight`.
+
 **Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.

@@ -52,6 +52,9 @@ func (e *escort) lookForNextFlight(ctx context.Context) {
 	flight, at := e.flightThatReports(ctx, lately)
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.next.isSure && isClosed(e.flight) { // The escort is leaving.
+		return
+	}
 	if e.lookedAt = time.Now(); flight == "" || flight != e.next.flight {
 		e.next = handover{flight: flight, from: at}
 	}

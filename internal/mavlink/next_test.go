@@ -1,6 +1,7 @@
 package mavlink
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -142,6 +143,22 @@ func TestANextFlightWhoseFirstReportComesATickLateGetsNoHazard(t *testing.T) {
 		for _, at := range r.reports {
 			require.Equal(r, client.StatusGround, at.Status)
 		}
+	})
+}
+
+func TestThePilotIsNotWarnedAsTheCommandLeavesForTheNextFlight(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.reportsAsWell(func(at truth) truth { return at })
+		r.texts = nil
+		r.stay(4)
+		r.armed = true
+		for !slices.Contains(r.news, "the drone has gone on to flight other") {
+			r.move(1, 0, 3)
+		}
+		r.others = nil // As when the last search is cancelled.
+		r.move(3, 0, 3)
+		require.Empty(r, r.texts)
 	})
 }
 
