@@ -79,8 +79,6 @@ type Config struct {
 	Book    *book.Book
 	Steps   *timeline.Steps
 	Network Network
-	// StoredIndex, if set, returns another index, to which all of this node's log has been applied, committed or not.
-	StoredIndex func() (*index.Index, error)
 	// WebhookTransport, if set, stands in for the network between this node and operators' receivers.
 	WebhookTransport http.RoundTripper
 	// Synced reports whether a time daemon has set the node's clock. It may be nil.
@@ -179,7 +177,7 @@ func New(config Config) (*Provider, error) {
 		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Secret: p.secret, Transport: config.WebhookTransport,
 	})
 	var stopBackups func()
-	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer(), config.StoredIndex}, p.index, p.book)
+	p.Backups, stopBackups = backup.New(p.id, restorer{p, p.Access.Restorer()}, p.index, p.book)
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)

@@ -6,7 +6,6 @@ package provider
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/webhooks"
@@ -33,28 +31,6 @@ var leftOutPrefixes = []string{resealPrefix, latestOrderPrefix, owedOrderKey, wa
 type restorer struct {
 	*Provider
 	access.Restorer
-	storedIndex func() (*index.Index, error)
-}
-
-func (r restorer) Furthest() (*index.Index, error) {
-	for _, seat := range r.log.Status().Peers {
-		if isSibling := seat.Party == r.id && seat.Node != r.node; isSibling && seat.Heard && seat.Commit > 0 {
-			return nil, fail.New(http.StatusServiceUnavailable, "not_ready",
-				"the pool is away, and %s may hold clearances that this node lacks: take the backup from it, or else stop it", seat.Node)
-		}
-	}
-	if r.storedIndex == nil {
-		return r.index, nil
-	}
-	stored, err := r.storedIndex()
-	if err != nil { // The log may be damaged for good, and the book must still be saved.
-		r.logger.Warn("a backup may lack the last changes of flights, since the index's log cannot be replayed", "error", err)
-		return r.index, nil
-	}
-	if stored.Cursor() <= r.index.Cursor() {
-		return r.index, nil
-	}
-	return stored, nil
 }
 
 func (r restorer) Owns(e *index.Entry) bool { return r.owns(e) }

@@ -48,9 +48,6 @@ type Source interface {
 type Provider interface {
 	// Fresh returns once the local index shows all that was acknowledged before.
 	Fresh(ctx context.Context) error
-	// Furthest returns the index as of the end of this node's log, for use while the pool is away.
-	// It fails if a sibling that runs holds the provider's seat, whose log may go further.
-	Furthest() (*index.Index, error)
 	// Owns reports whether an entry is one of the provider's flights.
 	Owns(*index.Entry) bool
 	// FlightIDs returns the ids that a flight with this name may have.
@@ -117,10 +114,7 @@ func Owner(pool, provider string) string { return pool + "/" + provider }
 func (k *Keeper) owner() string { return Owner(k.index.Charter().Pool, k.id) }
 
 // Save writes every record of the book to w, once it has recorded where the request came from.
-//
-// Say that the power fails just after a flight is certified, and this node restarts with no majority. Its log has the flight,
-// but it cannot learn that the entry was committed. A backup without the flight could not flag it in a successor that
-// lacks it. So while the pool is away, the entries are those of the whole log. At worst a restore flags a change that nobody was told of.
+// While the pool has no majority, it takes the index's entries as this node last saw them.
 func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}}); err != nil {
 		return err
@@ -130,14 +124,10 @@ func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 		defer cancel()
 		return k.provider.Fresh(ctx)
 	}
-	stale, furthest := freshen(), k.index
+	stale := freshen()
 	if stale != nil {
-		var err error
-		if furthest, err = k.provider.Furthest(); err != nil {
-			return err
-		}
 		// An index that was emptied, or is far behind the book, would leave flights out.
-		if archived, err := k.records.Watermark(); err != nil || furthest.Cursor() < max(archived, 1) {
+		if archived, err := k.records.Watermark(); err != nil || k.index.Cursor() < max(archived, 1) {
 			return stale
 		}
 	}
@@ -150,12 +140,9 @@ func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
 		if stale == nil {
 			_ = freshen() // If the pool has just stopped, this node's copy must do.
 		}
-		if k.index.Cursor() >= furthest.Cursor() { // The pool may have come back.
-			furthest = k.index
-		}
-		addFlights(entries, furthest, k.id)
+		addFlights(entries, k.index, k.id)
 		k.addHeld(held)
-		extra := append(entryRecords(entries), successorRecords(furthest, k.id)...)
+		extra := append(entryRecords(entries), successorRecords(k.index, k.id)...)
 		for key, value := range held {
 			extra = append(extra, book.Put{Key: heldPrefix + key, Value: value})
 		}
