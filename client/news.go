@@ -6,6 +6,7 @@ package client
 // flight that was last told as needing it, and that the new connection leaves out, is read instead.
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -50,7 +51,7 @@ func (s *Stream) missedNews() (_ Event, found bool) {
 		case err == nil:
 			news.State, news.Token, news.Custodian, news.HandoffOverdue = f.State, f.Token, f.Custodian, f.HandoffOverdue
 			news.Flags = append(news.Flags, f.Flags...)
-		case StatusOf(err) != http.StatusNotFound, fromProxy(err):
+		case !isUnknownToNode(err):
 			s.toRead = nil
 			return Event{}, false
 		}
@@ -60,4 +61,10 @@ func (s *Stream) missedNews() (_ Event, found bool) {
 		}
 	}
 	return Event{}, false
+}
+
+// isUnknownToNode goes by a node's own code, since a proxy's 404 may have a body of the same shape.
+func isUnknownToNode(err error) bool {
+	answer, ok := errors.AsType[*Error](err)
+	return ok && answer.Status == http.StatusNotFound && answer.Code == "not_found"
 }

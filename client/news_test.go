@@ -25,7 +25,7 @@ func TestAStreamTellsOfFlagsThatWereLiftedBetweenConnections(t *testing.T) {
 			answer(200, cursor+news("away", `"state":"activated","custodian":"them"`)+news("back", `"state":"activated","custodian":"us"`)+
 				news("lifted", flagged)+news("lost", flagged)+news("still", flagged)+cursor),
 			answer(200, cursor+news("still", flagged)+cursor),
-			answer(200, `{"state":"ended"}`), answer(200, `{"state":"accepted"}`), answer(404, problem))
+			answer(200, `{"state":"ended"}`), answer(200, `{"state":"accepted"}`), answer(404, `{"error":{"code":"not_found","message":"there is no such flight"}}`))
 		stream, err := c.Events(t.Context(), client.EventOptions{Flights: true, Raw: raw})
 		require.NoError(t, err)
 		for range 6 {
@@ -47,7 +47,8 @@ func TestAProxysNotFoundLiftsNoFlag(t *testing.T) {
 	const cursor = "id: 2\n\n"
 	c := script(t, client.Config{},
 		answer(200, cursor+"event: flight\ndata: {\"id\":\"f\",\"flags\":[{\"reason\":\"outranked\"}]}\n\n"+cursor),
-		answer(200, cursor+cursor+cursor), answer(404, "no such route"), answer(200, `{"state":"ended"}`))
+		answer(200, cursor+cursor+cursor+cursor), answer(404, "no such route"),
+		answer(404, `{"error":{"code":"NotFound","message":"no such route"}}`), answer(200, `{"state":"ended"}`))
 	stream, err := c.Events(t.Context(), client.EventOptions{Flights: true})
 	require.NoError(t, err)
 	defer stream.Close()

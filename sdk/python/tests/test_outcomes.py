@@ -9,6 +9,7 @@ import ssl
 import threading
 import unittest
 from collections.abc import Callable
+from contextlib import aclosing
 from typing import Any
 from unittest import mock
 
@@ -139,6 +140,26 @@ class Outcomes(unittest.TestCase):
             await client(answer).request("PUT", "/v1/terms")
 
         simulate(call())
+
+    def test_a_proxys_not_found_cancels_no_flight(self) -> None:
+        flagged = {"id": "f", "reservation": "r", "provider": "p", "state": "accepted", "token": "t", "flags": []}
+        flagged |= {"custodian": "p", "handoff_overdue": "2027-01-01T00:00:00Z"}
+        streams = [f"event: flight\ndata: {json.dumps(flagged)}\n\n", "id: 2\n\n" * 3]
+        codes = ["NotFound", "not_found"]
+
+        def answer(request: httpx.Request) -> httpx.Response:
+            if request.url.path == "/v1/flights/f":
+                return httpx.Response(404, json={"error": {"code": codes.pop(0), "message": "no"}})
+            if request.url.path == "/v1/events":
+                return httpx.Response(200, text=streams.pop(0), headers={"Content-Type": "text/event-stream"})
+            return ok(request)
+
+        async def watch() -> None:
+            async with aclosing(client(answer).watch_flights()) as news:
+                self.assertEqual([(await anext(news)).state for _ in range(2)], ["accepted", "cancelled"])
+            self.assertEqual(codes, [])
+
+        simulate(watch())
 
     def test_an_import_lasts_as_long_as_its_node_lives(self) -> None:
         async def call(freezes_at: float) -> None:

@@ -64,7 +64,8 @@ async function readAgain(last: FlightNews, read: Read): Promise<FlightNews | und
     const { state, token, custodian, flags, handoff_overdue } = await read(last.id);
     return { ...last, state, token, custodian, flags, handoff_overdue };
   } catch (error) {
-    if (error instanceof ApiError && error.status === 404) return { ...last, state: "cancelled", flags: [], handoff_overdue: undefined };
+    const isUnknown = error instanceof ApiError && error.status === 404 && error.code === "not_found"; // A proxy's 404 may have a code of its own.
+    if (isUnknown) return { ...last, state: "cancelled", flags: [], handoff_overdue: undefined };
     if (!(error instanceof AirpactError)) throw error;
   }
 }

@@ -186,6 +186,23 @@ await test("a dead node's proxy is no sign of life", async () => {
   assert.ok((await simulate(new Client(threeNodes, "t", { fetch: send }).end("f"))) < 1000);
 });
 
+await test("a proxy's 404 cancels no flight", async () => {
+  const streams = ['event: flight\ndata: {"id":"f","state":"contingent","flags":[]}\n\n', ": cursor 2\n\n".repeat(3)];
+  const codes = ["NotFound", "not_found"];
+  const send: typeof fetch = (url) => {
+    const { pathname } = new URL(url as string);
+    if (pathname === "/v1/flights/f") return Promise.resolve(Response.json({ error: { code: codes.shift(), message: "no" } }, { status: 404 }));
+    if (pathname !== "/v1/events") return ok();
+    const status = streams.length > 0 ? 200 : 400;
+    return Promise.resolve(new Response(streams.shift(), { status }));
+  };
+  const watch = async () => {
+    for await (const { state } of new Client(threeNodes, "t", { fetch: send }).watchFlights()) if (state === "cancelled") return;
+  };
+  await simulate(watch());
+  assert.deepEqual(codes, []);
+});
+
 await test("an import lasts as long as its node lives", async () => {
   const importUntil = (freezesAt: number) => {
     const send: typeof fetch = async (url, init) => {

@@ -61,7 +61,7 @@ async def news(caller: Caller, read: Callable[[str], Awaitable[Flight]]) -> Asyn
         try:
             flight = await read(last.id)
         except ApiError as error:
-            if error.status != 404:
+            if (error.status, error.code) != (404, "not_found"):  # A proxy's 404 may have a code of its own.
                 raise
             return last.model_copy(update={"state": "cancelled", "flags": [], "handoff_overdue": None})
         return FlightNews(provider=last.provider, **flight.model_dump(include=set(FlightNews.model_fields)))
