@@ -26,6 +26,12 @@ Two later commits were read in the same way.
 | 6f01b436 | `TestAChangeOfAnOperatorBeforeARestoreIsMadeOnTheBackupsSettings` writes its early changes as records | As strict. They have 89deb96's key and form, and the demands of the restore are the same. Two other tests of that commit demand more than before |
 | 4ea05e1e | The checker and the index's model let a closed pad refuse the change of a drone that has landed on it | The checker excuses no more than the new rule. The model asks the product's `saysGroundAtPad`, as it already asked `mayHaveLeft`, so only the tests in `takeoff_test.go` can find a mistake in those. That was not tightened |
 
+## Two tests that were loosened for a slow machine
+
+**b839138f, `TestAnOffNominalNativeFlightIsOneIntent`.** The test reloads a snapshot after each change. A catch-up may then repeat a post, as the manual allows, and on a slow machine the repeat was taken for the next change. The commit passed over every post with the same intent, even with a new `notification_index`. **Tightened:** the test now runs twice. With no snapshots it passes over nothing. With them it passes over only a post that bears no new index. Both demand that each change raises the index by exactly one, which the first test did not. It passed 240 runs of 240, with 24 processes on two cores.
+
+**63359bf8, `TestACancelledIntentThatASnapshotSkipsIsPosted`.** The commit waited for the notifier's first catch-up, and gave no reason. The old test raced with that catch-up, which could begin before the test opened the gate of version 5. Such a notifier has no saved progress, so it owes nothing from before the end of that catch-up. If it was held up until the snapshot came, nothing was posted. With a pause of 0.5 s put into the catch-up, and the gate opened 0.1 s late, the old test failed so in both of two runs. That is not `AWithdrawalBeforeANodesFirstSnapshotIsNeverPosted`. It is the manual's limit that a node which takes over works out what is owed only from version 5. **Tightened:** the test now forces each order, with the gate open, where the old one left it to chance. It passed with that pause, and 144 runs of 144 with 24 processes on two cores.
+
 ## What the reading found beside
 
 `TestAgainstBruteForce` failed at its 244th schedule, where CI runs fewer. The model was wrong. For a change whose whole plan was over, it took the least delay and searched no further, while the index rightly granted the earliest clear one. The model now searches too, and that schedule is in its `testdata`.

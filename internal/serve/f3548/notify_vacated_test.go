@@ -45,22 +45,31 @@ func (r *rig) cancelling(f filed) []byte {
 }
 
 func TestACancelledIntentThatASnapshotSkipsIsPosted(t *testing.T) {
-	t.Parallel()
-	r, uss := newSubscriber(t)
-	close(uss.next)
-	r.nodes["alpha"].book.gated.Store(true)
-	one, two := twoRivals(r)
-	one.subscribe(r.watch(spot{}, uss.url))
-	one.subscribe(r.watch(spot{eastM: 20_000}, uss.url))
-	r.awaitProgress(0)
-	two.create(r.intent(spot{eastM: 20_000}))
-	f := two.create(r.intent(spot{}))
-	r.skipByASnapshot(r.cancelling(f))
-	post := uss.post(t)
-	require.Equal(t, f.id, post.Get("operational_intent_id").String())
-	require.False(t, post.Get("operational_intent").Exists())
-	r.awaitProgress(0)
-	require.Empty(t, uss.posts, "the intent that stands is for its own USS to tell of")
+	for name, when := range map[string]func(r *rig, skip func()){
+		"before the first catch-up": (*rig).betweenNotifiers,
+		"after it":                  func(r *rig, skip func()) { r.awaitProgress(0); skip() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, uss := newSubscriber(t)
+			close(uss.next)
+			r.nodes["alpha"].book.gated.Store(true)
+			one, two := twoRivals(r)
+			one.subscribe(r.watch(spot{}, uss.url))
+			one.subscribe(r.watch(spot{eastM: 20_000}, uss.url))
+			var f filed
+			when(r, func() {
+				two.create(r.intent(spot{eastM: 20_000}))
+				f = two.create(r.intent(spot{}))
+				r.skipByASnapshot(r.cancelling(f))
+			})
+			post := uss.post(t)
+			require.Equal(t, f.id, post.Get("operational_intent_id").String())
+			require.False(t, post.Get("operational_intent").Exists())
+			r.awaitProgress(0)
+			require.Empty(t, uss.posts, "the intent that stands is for its own USS to tell of")
+		})
+	}
 }
 
 func TestWithdrawalsBetweenTwoNotifiersArePosted(t *testing.T) {

@@ -16,6 +16,11 @@ import (
 )
 
 func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
+	t.Run("from the log", func(t *testing.T) { offNominalFlight(t, false) })
+	t.Run("from snapshots", func(t *testing.T) { offNominalFlight(t, true) })
+}
+
+func offNominalFlight(t *testing.T, reloads bool) {
 	posts := make(chan gjson.Result, 16)
 	uss := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -33,7 +38,9 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	do := func(build func(uint64) index.Command) {
 		v := r.native(build)
 		require.True(t, v.Outcome.OK(), v.Reason)
-		r.reload()
+		if reloads {
+			r.reload()
+		}
 	}
 	id, planned, astray := index.NewID(make([]byte, 16)), spot{}, spot{eastM: 800, minute: 0.5}
 	stray := func(state index.State, at spot) {
@@ -47,21 +54,23 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	do(func(basis uint64) index.Command { return &index.Activate{ID: id, Basis: basis} })
 	one.subscribe(r.watch(planned, uss.URL))
 
-	// next passes over repeats of the last version, which a node may post after each reload.
-	last, heard := "", &subscriber{posts: posts}
+	// next passes over no post but a repeat after a snapshot, which bears no new index.
+	told, heard := int64(0), &subscriber{posts: posts}
+	indexOf := func(post gjson.Result) int64 { return post.Get("subscriptions.0.notification_index").Int() }
 	next := func() gjson.Result {
-		for {
-			post := heard.post(t)
-			if intent := post.Get("operational_intent"); !intent.Exists() || intent.Raw != last {
-				last = intent.Raw
-				return post
-			}
+		post := heard.post(t)
+		for reloads && indexOf(post) <= told {
+			post = heard.post(t)
 		}
+		return post
 	}
 	// shown requires one notification, which agrees with the details at both nodes, and returns the OVN.
 	version, ovns := int64(2), map[string]bool{}
 	shown := func(state string, nominal, offNominal int) string {
-		got := next().Get("operational_intent")
+		post := next()
+		told++
+		require.Equal(t, told, indexOf(post), post.Raw)
+		got := post.Get("operational_intent")
 		for _, node := range providers {
 			details := one.at(node).call(200, http.MethodGet, "/uss/v1/operational_intents/"+id.String(), nil).Get("operational_intent")
 			const same = "[details,reference.id,reference.ovn,reference.version,reference.time_end]"
@@ -91,6 +100,7 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	refusal := one.refused(409, with(beside, "key", []string{stale, flightToken}))
 	require.Equal(t, []string{id.String()}, idsOf(refusal.Get("missing_operational_intents")))
 	one.create(with(beside, "key", []string{ovn}))
+	told++ // That counts too, though its own USS tells of it.
 	refusal = one.refused(409, with(r.intent(spot{eastM: 700}, spot{eastM: 50}), "key", []string{ovn}))
 	require.Equal(t, []string{id.String()}, idsOf(refusal.Get("conflicting_operational_intents")))
 
@@ -108,6 +118,7 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	shown("Contingent", 0, 3)
 	do(func(basis uint64) index.Command { return &index.Close{ID: id, Basis: basis, State: index.Cancelled} })
 	gone := next()
+	require.Equal(t, told+1, indexOf(gone), gone.Raw)
 	require.Equal(t, id.String(), gone.Get("operational_intent_id").String())
 	require.False(t, gone.Get("operational_intent").Exists())
 	left := one.search(intents, spot{eastM: 700})
