@@ -9,3 +9,5 @@
 **Volumes that are joined** can pass 128 vertices although each declaration is small. That befalls a custodian's for its own provider's flight, and a repeat at a node that has forgotten its call. With the quota full, both got 403 and advice that they had followed already. The repeat now gets 504, as when its volumes are too many, and a new call replaces them with no quota. The custodian is told what counts, and that it can declare with no volumes. See `provider.TestAJoinThatMeetsTheQuotaSaysWhatWillPass`.
 
 The custodian's volumes are still refused then, as the documented quota says. The flight is off nominal already, and keeps its hazards. Sparing each join was not built: a flight could grow its hazard to 1,920 vertices outside the quota. Nor can the earlier volumes be redrawn with fewer vertices, since only their own outlines are excused from the drone's reach.
+
+That refusal is open, since no limit should refuse a true stray. See `provider.TestKnownIssueAFullQuotaRefusesACustodiansJoinedVolumes`. The index applies the quota, so sparing joins changes how a logged command is judged, and needs a pool version. It is a fix left to try.
