@@ -34,7 +34,11 @@ The 48 have [a table of their own](weakened-promises.md). Every test there exist
 | Eight stalled seeds | Four fixed, one listed, three only slow | [Their causes](eight-stalled-seeds.md) |
 | `trust.md`: a node cannot tell that a change of the charter was undone | [Listed](bug-undone-change-unreported-after-snapshot.md) | *ASnapshotPastTwoChangesDropsAnUndoneOne* |
 | `promises.md`: custody passes at the wrong moment | [Listed](three-times.md) | *TwoOfThreeClocksThatStartFastPutThePresentAhead* |
-| `upgrading.md`: a seat that a gate leaves behind stops a pool of one or two, or keeps one of three at `majority` | **Not settled** | It has no row, and was not run |
+| `upgrading.md`: a seat that a gate leaves behind stops a pool of one or two, or keeps one of three at `majority` | [Listed](bug-small-pool-lacks-a-seat.md) | *ASeatThatIsDownOrLeftAtAGateStopsAPoolOfOneOrTwo*, *ASeatThatIsDownOrLeftAtAGateLeavesAPoolOfThreeUncertified* |
+| `cli.md`: a repeat publishes what was lifted | [Listed](bug-advised-publish-undoes-a-lift.md) | *TheAdvisedRepeatOfPublishUndoesALift* |
+| `flights.md`: two devices whose clocks differ | [Listed](bug-two-devices-with-two-clocks.md) | *AReportFromAnEarlierPlaceFreesWhatASlowerClockReported* |
+| `backups.md`: a cut restore has stopped the old passes | [Listed](bug-cut-restore-leaves-no-pass.md) | *ARestoreThatIsCutAtItsEndLeavesADroneNoPass* |
+| `history.md`: a step with no plan; `operations.md`: the alarm `history` for a node that is far behind | No bug | [The reasons](leads-that-showed-no-bug.md) |
 | 30 s of history lost | Its likely cause is fixed; listed | `TestAMinuteInWhichEveryNodeLosesItsDiskInTurnIsKept`, *AMinuteThatNoNodeSawWholeIsLost* |
 | Four answers went back to `majority` | Two likely causes: one fixed, one listed | `TestACertifiedAnswerStaysCertifiedAfterEveryNodeIsKilled`, *ARivalCallsACertifiedAnswerMajority* |
 | A hazard missing after an upgrade | Its likely cause is listed | *AStrayThatReturnedBeforeAnUpgradeRecoversUnasked* |

@@ -12,7 +12,7 @@
 
 Only the simulation's stand-in for the pool was changed. Real nodes need a new message between siblings, which was left out for risk and time. It would help a node that is cut off, and one that is left at a later gate. It cannot help 89deb96 at the gate to version 5, since that program takes an era only from its own copy of the index.
 
-**A seat that is left at a gate** counts as one that is down for the index, since its program cannot judge what follows. No check before the gate can rule that out:
+**A seat that is left at a gate** counts as one that is down for the index, since its program cannot judge what follows. That is [listed apart](bug-small-pool-lacks-a-seat.md). No check before the gate can rule it out:
 
 - In a pool of one or two every provider signs, and `charter apply` refuses a gate whose signers have gone back. Take one run in which a seat stays upgraded, and one in which it goes back just after the last check. They are the same until the gate is proposed, and the first must pass it. In the second the seat is down, which stops so small a pool.
 - In a pool of three, take one run in which the third provider is about to upgrade, and one in which it lies and never will. The other two see the same old program in both. If they wait in the first, they wait for good in the second, which gives each provider a veto.

@@ -116,3 +116,30 @@ func TestAStepThatGivesBackKeepsOnlyItsCutsAndShowsItsPlan(t *testing.T) {
 		})
 	}
 }
+
+func TestAStepThatGivesBackLacksItsPlanOnlyAfterUnrecorded(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, plan := w.Node("alpha-1"), w.survey(0, 20)
+		require.NoError(w, a.Book.PassGate(w.ctx(), 5))
+		w.launch(a, plan)
+		saved := func() (keys []string) {
+			require.NoError(w, a.Book.Scan(book.Prefix(records.StepPrefix), func(key string, _ []byte) bool { keys = append(keys, key); return true }))
+			return keys
+		}
+		for i := 1; i <= 3; i++ {
+			w.until(time.Duration(i)*leg + time.Second)
+			at := provider.Position{Point: plan.Volume(i).Center, AltitudeM: 120, Time: time.Now().UnixMicro()}
+			require.NoError(w, errorOf(a.GiveBack(w.ctx(), operator, "f", at, 0)))
+			w.wait(2 * time.Second)
+		}
+		keys := saved()
+		require.Len(w, keys, 5)
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Deletes: []string{keys[3]}})) // As if no node had seen the second.
+
+		steps, events := w.timeline(a)
+		require.Equal(w, []string{"filed", "activated", "changed", "unrecorded", "changed"}, events)
+		require.NotEmpty(w, steps[2].Volumes)
+		require.Empty(w, steps[4].Volumes, "a plan was guessed")
+		require.NotZero(w, steps[4].At)
+	})
+}

@@ -3,6 +3,8 @@ package index
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/airpact/airpact/internal/base/known"
 )
 
@@ -20,4 +22,18 @@ func TestKnownIssueADroneThatIsSwitchedOffAsItLandsKeepsItsPlace(t *testing.T) {
 	p.switchedOff()
 	p.tick(3 * minute)
 	known.Issue(t, !p.refusesAt(1000, 1000), "a drone that said `ground` once and was switched off blocks its pad")
+}
+
+// The drone flies east. One device's clock is right, and the other's is 40 s slow.
+func TestKnownIssueAReportFromAnEarlierPlaceFreesWhatASlowerClockReported(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	p.tick(minute)
+	heldUp := p.Present() - t0
+	p.tick(20 * second)
+	p.report(f, 1800, 50, p.Present()-t0-40*second, false)
+	require.True(t, p.refusesAt(1800, 1000))
+	p.tick(second)
+	p.report(f, 1000, 50, heldUp, false)
+	known.Issue(t, p.refusesAt(1800, 1000), "a rival is cleared onto a drone a second after its true report")
 }

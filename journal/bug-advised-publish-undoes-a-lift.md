@@ -1,0 +1,11 @@
+# The advised repeat of `restrictions publish` undoes a lift (open)
+
+**Found by** a comparison of the manual with the README.
+
+**How it showed.** The command ran against a provider's own handlers, and its 201 was replaced by 504. The restriction was lifted. The repeat that the command had advised got 201, and closed the sky again.
+
+**Cause.** The advice has the restriction's id and times, but not the call's name or basis. So the repeat is a new call. The row for [a repeat with no key](bug-forgotten-alarm-is-raised-again.md) does not cover this: there no fix exists, and here the command knows that it is repeating.
+
+**No fix was tried.** One is left to try: print the call's name and basis, and take them back as an option. A node that has forgotten the call would then answer 504, so the command would need advice for that too. It was left for lack of time.
+
+**Test.** `TestKnownIssueTheAdvisedRepeatOfPublishUndoesALift`, in `cmd/airpact`. Its node is a stub with no clock, so it shows only that the repeat bears another name.
