@@ -8,8 +8,10 @@
 
 **Fix.** It is a part of the try in all three clients.
 
-**Second fix.** Python still called the function on its loop. Independent testing found that a hung one held a call for 20 s with `retry_for_s=2`, and it stopped every other call and stream too. It now runs on a daemon thread, in its caller's context. A try waits for it for 6 s at most, and for no more than half a second past the call's end. Calls of the function never overlap, as before, so one that hangs for good fails every later try.
+**Second fix.** Python still called the function on its loop. Independent testing found that a hung one held a call for 20 s with `retry_for_s=2`, and it stopped every other call and stream too. It now runs on a daemon thread, in its caller's context. A try waits for it for 6 s at most, and for no more than half a second past the call's end.
 
-**Cost.** A login that is dead for good fails after the call's 30 s, and not at once. In Go each try with a login starts a goroutine, which stays until its issuer answers. In Python each starts a thread, where the function has no running loop.
+**Third fix.** Independent testing found two faults in the second. Calls of the function never overlapped, so one that hung for good failed every later call of its client. Now a call that has run for 6 s gives up its turn. And Python 3.12.1 starts no thread once the main thread has returned, so every call from `atexit` or from a remaining thread failed, though it worked in 89deb96. There the function now runs on the loop, as it did then, and a hang still holds the loop.
 
-**Test.** `TestAFailedRenewalIsOneFailedTry` and `TestAHungRenewalHoldsNoCallPastItsDeadline`, and the same cases in both packages.
+**Cost.** A login that is dead for good fails after the call's 30 s, and not at once. In Go each try with a login starts a goroutine, which stays until its issuer answers. In Python each starts a thread, where the function has no running loop. A function that takes over 6 s can overlap its next call, and one that always hangs leaves a thread behind every 6 s while calls are made.
+
+**Test.** `TestAFailedRenewalIsOneFailedTry` and `TestAHungRenewalHoldsNoCallPastItsDeadline`, and the same cases in both packages. Python also has `test_a_renewal_that_hangs_for_good_is_one_failed_try` and `test_a_token_comes_while_the_program_exits`.

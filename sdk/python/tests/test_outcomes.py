@@ -80,6 +80,40 @@ class Outcomes(unittest.TestCase):
 
         simulate(call())
 
+    def test_a_renewal_that_hangs_for_good_is_one_failed_try(self) -> None:
+        answers, hung = threading.Event(), list[threading.Thread]()
+        self.addCleanup(answers.set)
+
+        def token() -> str:
+            if not hung:
+                hung.append(threading.current_thread())
+                hung[0].name = "hung"  # The simulated clock does not wait for it.
+                answers.wait()
+            return "t"
+
+        async def call() -> None:
+            asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+            sky = client(ok, token)
+            await sky.request("PUT", "/v1/terms")
+            self.assertEqual(now(), 6)
+            answers.set()
+            hung[0].join()
+            await sky.request("PUT", "/v1/terms")
+
+        errors = list[object]()
+        simulate(call())
+        self.assertEqual(errors, [])
+
+    def test_a_token_comes_while_the_program_exits(self) -> None:
+        async def call() -> None:
+            await client(ok, lambda: "t").request("PUT", "/v1/terms")
+
+        with (  # As in Python 3.12.1, once the main thread has returned.
+            mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("can't create new thread")),
+            mock.patch.object(threading.main_thread(), "is_alive", return_value=False),
+        ):
+            simulate(call())
+
     def test_reports_of_which_a_part_was_taken_have_an_unknown_outcome(self) -> None:
         def answer(request: httpx.Request) -> httpx.Response:
             count = len(json.loads(request.content)["reports"])

@@ -79,7 +79,7 @@ class AsyncClient:
     """Calls the nodes of one provider, from any number of tasks of one asyncio loop.
 
     `urls` is a list of them, or one text with commas. `token` is the credential, or a function that gives it.
-    That function runs on a thread of its own, one call at a time.
+    That function runs on a thread of its own, one call at a time, unless a call has hung for 6 s.
     """
 
     def __init__(self, urls: str | Sequence[str], token: str | Callable[[], str], **options: Unpack[Options]) -> None:

@@ -4,7 +4,9 @@ import asyncio
 import contextvars
 from collections.abc import Callable
 from contextlib import suppress
-from threading import Thread
+from threading import Thread, main_thread
+
+from ._nodes import ATTEMPT_S
 
 
 class NoToken(Exception):
@@ -14,8 +16,8 @@ class NoToken(Exception):
 class Token:
     def __init__(self, token: str | Callable[[], str]) -> None:
         self._token = token
-        # It is held until the function returns, even if nobody waits any more. So the function need not be safe for
-        # threads, and a hung one keeps only one.
+        # It is held until the function returns, even if nobody waits any more, so that renewals do not overlap.
+        # But one that has run for a whole try's time may never return, and gives up its turn.
         self._asking = asyncio.Lock()
 
     async def get(self, within_s: float) -> str:
@@ -35,8 +37,15 @@ class Token:
         loop = asyncio.get_running_loop()
         answer: asyncio.Future[str | BaseException] = loop.create_future()
 
+        def end_turn() -> None:
+            if not turn.cancelled():
+                turn.cancel()
+                self._asking.release()
+
+        turn: asyncio.TimerHandle = loop.call_later(ATTEMPT_S, end_turn)
+
         def finish(outcome: str | BaseException) -> None:
-            self._asking.release()
+            end_turn()
             if not answer.done():
                 answer.set_result(outcome)
 
@@ -51,6 +60,9 @@ class Token:
 
         try:
             Thread(target=contextvars.copy_context().run, args=(run,), name="airpact-token", daemon=True).start()
-        except RuntimeError as error:  # No more threads can be started.
-            finish(error)
+        except RuntimeError as error:
+            if main_thread().is_alive():  # The process has too many threads.
+                finish(error)
+            else:  # Python 3.12 starts none once the main thread has returned, as in atexit.
+                run()
         return answer
