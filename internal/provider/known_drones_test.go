@@ -82,6 +82,25 @@ func TestKnownIssueAFullQuotaRefusesACustodiansJoinedVolumes(t *testing.T) {
 	known.Issue(t, declares(1) == nil, "a quota refuses a custodian 100 vertices for a drone that has strayed")
 }
 
+func TestKnownIssueAHeldUpBounceRaisesAFalseAlarm(t *testing.T) {
+	var alarmed bool
+	inPool(t, options{Nodes: 3}, func(w world) {
+		w.wait(20 * time.Second) // A node that has just started vouches for no late `ground`.
+		a := w.Node("alpha-1")
+		alarmed = w.touchDown(false, func() {
+			w.wait(time.Second / 2)
+			bounce := at(0.01)
+			w.wait(time.Second / 2)
+			ground := at(0.01)
+			ground.OnGround = true
+			w.report(a, ground)
+			w.wait(time.Second / 2)
+			w.report(a, bounce)
+		})
+	})
+	known.Issue(t, !alarmed, "a drone whose newest report is from the ground has a hazard")
+}
+
 func TestKnownIssueAWrongClockDatesAChangeALittleEarly(t *testing.T) {
 	var conforms bool
 	inPool(t, options{Providers: 5}, func(w world) {
