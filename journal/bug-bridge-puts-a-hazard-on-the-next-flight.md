@@ -29,4 +29,6 @@ Each has a test in `next_test.go`, which fails on the first version.
 
 In 6 of 56 hand-overs the pilot was also told `no clearance` as the command left, since one last search failed. A sure match now stands. See `TestThePilotIsNotWarnedAsTheCommandLeavesForTheNextFlight`.
 
+**The fourth version could hold a lift-off until it was too old to send.** That took a radio that was lost within 3 s, and either a next flight whose command died or a link with 3 s of lag. No hazard came. Now nothing is held back once an armed drone has been silent for 2 s, unless the next flight has reported it from the air. See `TestALiftOffIsReportedOnceTheRadioIsLost`.
+
 **Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.

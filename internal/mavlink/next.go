@@ -4,6 +4,7 @@ package mavlink
 // flight, and a router gives that telemetry to both escorts. This file tells the two apart by the next flight's own reports.
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -33,6 +34,8 @@ type handover struct {
 	// from is where that flight was first seen to, and isSure is whether it has since followed the drone away from there.
 	from   client.Position
 	isSure bool
+	// at is where it did so last, with the status that it gave.
+	at client.Position
 }
 
 // lookForNextFlight finds out whether a drone that leaves after its plan is being reported to another flight.
@@ -58,6 +61,7 @@ func (e *escort) lookForNextFlight(ctx context.Context) {
 	if e.lookedAt = time.Now(); flight == "" || flight != e.next.flight {
 		e.next = handover{flight: flight, from: at}
 	}
+	e.next.at = at
 	e.next.isSure = e.next.isSure || flight != "" && apartM(e.next.from, at) >= togetherM
 	if flight != "" || !e.drone.hasLeft(now) {
 		e.aloneSince = time.Time{}
@@ -74,7 +78,9 @@ func (e *escort) mayGoOn(now time.Time) bool {
 
 // holdsBack reports whether a position from the air must wait, since it would raise a hazard that may be needless.
 func (e *escort) holdsBack(now time.Time) bool {
-	return e.mayGoOn(now) && (e.aloneSince.IsZero() || now.Sub(e.aloneSince) < nextReportsWithin)
+	// No better word may come. And a flight whose last report is `ground` raises no alarm by its silence.
+	isLost := e.drone.saysArmed && now.Sub(e.drone.identity.takenAt) >= maxGap && e.next.at.Status != client.StatusAirborne
+	return e.mayGoOn(now) && !isLost && (e.aloneSince.IsZero() || now.Sub(e.aloneSince) < nextReportsWithin)
 }
 
 // flightThatReports returns another live flight whose latest report is one of some positions, and that position.
@@ -99,6 +105,7 @@ func (e *escort) flightThatReports(ctx context.Context, lately []client.Position
 			continue
 		}
 		if i := slices.IndexFunc(lately, func(at client.Position) bool { return isAnswerFor(*other, at) }); i >= 0 {
+			lately[i].Status = cmp.Or(other.Status, client.StatusAirborne)
 			return flight.ID, lately[i]
 		}
 	}

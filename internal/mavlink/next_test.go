@@ -162,6 +162,24 @@ func TestThePilotIsNotWarnedAsTheCommandLeavesForTheNextFlight(t *testing.T) {
 	})
 }
 
+func TestALiftOffIsReportedOnceTheRadioIsLost(t *testing.T) {
+	for _, story := range []string{"its next flight's command has died", "it has yet to say that it flies"} {
+		simulate(t, func(r *rig) {
+			r.expire()
+			r.reportsAsWell(func(at truth) truth { return at })
+			parked := r.others["other"]()
+			parked.Status, r.armed = client.StatusGround, true
+			r.others["other"] = func() client.Position { return parked }
+			if story == "it has yet to say that it flies" {
+				r.others, r.alter = nil, changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_ON_GROUND })
+			}
+			r.move(1, 0, 2)
+			r.sleep(3 * time.Second)
+			require.Equal(r, client.StatusAirborne, r.last().Status, story)
+		})
+	}
+}
+
 func TestANewBatteryAfterThePlanRaisesNoHazard(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.expire()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,9 @@ func (d *deaf) RoundTrip(r *http.Request) (*http.Response, error) {
 		return response, err
 	}
 	if response.StatusCode == http.StatusTooEarly || response.StatusCode == http.StatusBadRequest { // It only asked for a basis.
+		return response, nil
+	}
+	if slices.Contains([]int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode) { // That is no verdict.
 		return response, nil
 	}
 	meanwhile := d.meanwhile
