@@ -15,3 +15,5 @@
 **Cost.** A login that is dead for good fails after the call's 30 s, and not at once. In Go each try with a login starts a goroutine, which stays until its issuer answers. In Python each starts a thread, where the function has no running loop. A function that takes over 6 s can overlap its next call, and one that always hangs leaves a thread behind every 6 s while calls are made.
 
 **Test.** `TestAFailedRenewalIsOneFailedTry` and `TestAHungRenewalHoldsNoCallPastItsDeadline`, and the same cases in both packages. Python also has `test_a_renewal_that_hangs_for_good_is_one_failed_try` and `test_a_token_comes_while_the_program_exits`.
+
+**Fourth fix.** A pool's worker that outlives the main script still failed on 3.12.1, since the main thread then counts as alive. The function now runs on the loop whenever no thread can start. The test no longer mocks the main thread's end, and fails without this.

@@ -79,7 +79,10 @@ func (e *escort) mayGoOn(now time.Time) bool {
 // holdsBack reports whether a position from the air must wait, since it would raise a hazard that may be needless.
 func (e *escort) holdsBack(now time.Time) bool {
 	// No better word may come. And a flight whose last report is `ground` raises no alarm by its silence.
-	isLost := e.drone.saysArmed && now.Sub(e.drone.identity.takenAt) >= maxGap && e.next.at.Status != client.StatusAirborne
+	heardAt := e.drone.identity.takenAt
+	mayBeArmed := e.drone.saysArmed || heardAt.Sub(e.drone.disarmedAt) > maxGap
+	isLastChance := now.Sub(heardAt) >= maxGap || now.Sub(e.drone.report.Time) >= maxAge-maxGap-reportEvery
+	isLost := mayBeArmed && isLastChance && e.next.at.Status != client.StatusAirborne
 	return e.mayGoOn(now) && !isLost && (e.aloneSince.IsZero() || now.Sub(e.aloneSince) < nextReportsWithin)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -163,21 +164,47 @@ func TestThePilotIsNotWarnedAsTheCommandLeavesForTheNextFlight(t *testing.T) {
 }
 
 func TestALiftOffIsReportedOnceTheRadioIsLost(t *testing.T) {
-	for _, story := range []string{"its next flight's command has died", "it has yet to say that it flies"} {
-		simulate(t, func(r *rig) {
-			r.expire()
+	for name, story := range map[string]func(*rig){
+		"its next flight's command has died": func(r *rig) {
 			r.reportsAsWell(func(at truth) truth { return at })
 			parked := r.others["other"]()
-			parked.Status, r.armed = client.StatusGround, true
+			parked.Status = client.StatusGround
 			r.others["other"] = func() client.Position { return parked }
-			if story == "it has yet to say that it flies" {
-				r.others, r.alter = nil, changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_ON_GROUND })
+		},
+		"it has yet to say that it flies": func(r *rig) {
+			r.alter = changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_ON_GROUND })
+		},
+		"no word of its arming gets through": func(r *rig) {
+			r.alter = func(m message.Message) bool {
+				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
 			}
-			r.move(1, 0, 2)
-			r.sleep(3 * time.Second)
-			require.Equal(r, client.StatusAirborne, r.last().Status, story)
+			r.stay(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.expire()
+				r.armed = true
+				story(r)
+				r.move(1, 0, 2)
+				r.sleep(3 * time.Second)
+				require.Equal(r, client.StatusAirborne, r.last().Status)
+			})
 		})
 	}
+}
+
+func TestALiftOffOnASlowLinkIsReportedBeforeItIsTooOld(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.delays = func() []int { return []int{17} }
+		r.stay(15)
+		r.armed = true
+		r.move(1, 0, 2)
+		r.alter = losing[message.Message]
+		r.stay(12)
+		require.Equal(r, client.StatusAirborne, r.last().Status)
+	})
 }
 
 func TestANewBatteryAfterThePlanRaisesNoHazard(t *testing.T) {

@@ -108,10 +108,8 @@ class Outcomes(unittest.TestCase):
         async def call() -> None:
             await client(ok, lambda: "t").request("PUT", "/v1/terms")
 
-        with (  # As in Python 3.12.1, once the main thread has returned.
-            mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("can't create new thread")),
-            mock.patch.object(threading.main_thread(), "is_alive", return_value=False),
-        ):
+        # As in Python 3.12.1, once the main script has returned.
+        with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("can't create new thread")):
             simulate(call())
 
     def test_reports_of_which_a_part_was_taken_have_an_unknown_outcome(self) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 from collections.abc import Callable
 from contextlib import suppress
-from threading import Thread, main_thread
+from threading import Thread
 
 from ._nodes import ATTEMPT_S
 
@@ -60,9 +60,6 @@ class Token:
 
         try:
             Thread(target=contextvars.copy_context().run, args=(run,), name="airpact-token", daemon=True).start()
-        except RuntimeError as error:
-            if main_thread().is_alive():  # The process has too many threads.
-                finish(error)
-            else:  # Python 3.12 starts none once the main thread has returned, as in atexit.
-                run()
+        except RuntimeError:  # Python 3.12 starts none once the main script has returned, as in atexit.
+            run()
         return answer
