@@ -55,6 +55,8 @@ type drone struct {
 	// saysArmed and saysLanded are the last words, which may be repeats. They never make a drone count as landed.
 	saysArmed  bool
 	saysLanded common.MAV_LANDED_STATE
+	// saidGroundAt is where the drone was when either last said so.
+	saidGroundAt client.Position
 	// armedAt and disarmedAt are when a heartbeat last said each.
 	armedAt, disarmedAt time.Time
 	// Either of landed and standby puts the drone on the ground. MAVLink defines standby as grounded.
@@ -87,6 +89,7 @@ func (d *drone) hear(m message.Message, sequence byte, now time.Time) {
 		d.saysLanded = m.LandedState
 		if m.LandedState == common.MAV_LANDED_STATE_ON_GROUND {
 			d.landed.hear(true, sequence)
+			d.saidGroundAt = d.identity.last
 		} else if m.LandedState != common.MAV_LANDED_STATE_UNDEFINED {
 			d.forgetGround()
 		}
@@ -111,7 +114,7 @@ func (d *drone) hearHeartbeat(m *common.MessageHeartbeat, sequence byte, now tim
 	if armed {
 		d.armedAt = now
 	} else {
-		d.disarmedAt = now
+		d.disarmedAt, d.saidGroundAt = now, d.identity.last
 		d.identity.alone.ground()
 	}
 	d.disarmed.hear(!armed, sequence)

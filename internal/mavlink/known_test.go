@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/message"
 
 	"github.com/airpact/airpact/client"
@@ -86,4 +87,18 @@ func TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard(t *testing.T) {
 		kept = r.last().Status == client.StatusGround
 	})
 	known.Issue(t, kept, "a drone on its next flight is reported to the one that has expired")
+}
+
+func TestKnownIssueALateLiftOffThatIsHeardForAnInstantIsNotReported(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.armed, r.alter = true, func(m message.Message) bool {
+			return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
+		}
+		r.move(1, 0, 1.5)
+		r.sleep(30 * time.Second)
+		kept = r.last().Status == client.StatusAirborne
+	})
+	known.Issue(t, kept, "a drone that was heard to lift off after its plan gets no hazard")
 }

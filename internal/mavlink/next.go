@@ -24,6 +24,8 @@ const (
 	togetherM = 20
 	// nextReportsWithin is how long another escort may take to report the same take-off.
 	nextReportsWithin = 3 * reportEvery / 2
+	// risenM is more than a height drifts between two heartbeats.
+	risenM = 1
 	// lookFor is the longest that the search holds up a report. If it fails, the drone is reported.
 	lookFor = 2 * time.Second
 )
@@ -130,11 +132,18 @@ func (d *drone) remember(at client.Position) {
 }
 
 // hasLeft reports whether anything but doubt puts the drone in the air.
-func (d *drone) hasLeft(now time.Time) bool { return d.stage == flying || d.saysFlying(now) }
+func (d *drone) hasLeft(now time.Time) bool {
+	return d.stage == flying || d.saysFlying(now) || d.hasRisen()
+}
+
+// hasRisen reports whether the drone has climbed since any word last put it on the ground, as when only positions get through.
+func (d *drone) hasRisen() bool {
+	return !d.saidGroundAt.Time.IsZero() && d.identity.last.AltitudeM-d.saidGroundAt.AltitudeM > risenM
+}
 
 // mayBeLeaving is false for a drone that has landed and is disarmed, even while a reboot leaves its ground unproved.
 func (d *drone) mayBeLeaving(now time.Time) bool {
-	rests := d.stage >= touchedDown && !d.saysFlying(now) && now.Sub(d.armedAt) > patience
+	rests := d.stage >= touchedDown && !d.hasLeft(now) && now.Sub(d.armedAt) > patience
 	return d.saysArmed || d.mayBeAloft(now) && !rests
 }
 

@@ -207,6 +207,22 @@ func TestALiftOffOnASlowLinkIsReportedBeforeItIsTooOld(t *testing.T) {
 	})
 }
 
+func TestAClimbIsReportedThoughNoWordOfItGetsThrough(t *testing.T) {
+	for _, seconds := range []int{1, 20} {
+		simulate(t, func(r *rig) {
+			r.expire()
+			r.armed, r.alter = true, func(m message.Message) bool {
+				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
+			}
+			r.move(seconds, 0, 3)
+			if seconds == 1 {
+				r.sleep(4 * time.Second)
+			}
+			require.Equal(r, client.StatusAirborne, r.last().Status)
+		})
+	}
+}
+
 func TestANewBatteryAfterThePlanRaisesNoHazard(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.expire()
