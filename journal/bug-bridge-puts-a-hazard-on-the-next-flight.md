@@ -31,4 +31,6 @@ In 6 of 56 hand-overs the pilot was also told `no clearance` as the command left
 
 **The fourth version could hold a lift-off until it was too old to send.** That took a radio that was lost within 3 s, and either a next flight whose command died or a link with 3 s of lag. No hazard came. Now nothing is held back once an armed drone has been silent for 2 s, unless the next flight has reported it from the air. A fifth test lost the heartbeats of the arming as well, so a drone now counts as armed for this if none has said `disarmed` for 2 s. Nor is a position held that is 7 s old, as on a slow link. See `TestALiftOffIsReportedOnceTheRadioIsLost` and `TestALiftOffOnASlowLinkIsReportedBeforeItIsTooOld`.
 
+**A sixth test lost every word of the arming for less than 2 s, or for good.** A climb of over 1 m since the last word of the ground now counts as a take-off by itself. See `TestAClimbIsReportedThoughNoWordOfItGetsThrough`. A radio that dies within that first metre still leaves no hazard, where 29291334 raised one. That is kept, since a drone that is picked up and switched off looks the same, and the older rule put a hazard on every next flight. See `TestKnownIssueALateLiftOffThatIsHeardForAnInstantIsNotReported`. The same test found false alarms at 7.5 s of lag, and for a carried drone that loses 3 s of heartbeats. Those err on the safe side, and are listed with the next paragraph's.
+
 **Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. So is one whose radio fails for a few seconds just as it lifts off. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.

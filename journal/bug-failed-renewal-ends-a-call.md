@@ -17,3 +17,4 @@
 **Test.** `TestAFailedRenewalIsOneFailedTry` and `TestAHungRenewalHoldsNoCallPastItsDeadline`, and the same cases in both packages. Python also has `test_a_renewal_that_hangs_for_good_is_one_failed_try` and `test_a_token_comes_while_the_program_exits`.
 
 **Fourth fix.** A pool's worker that outlives the main script still failed on 3.12.1, since the main thread then counts as alive. The function now runs on the loop whenever no thread can start. The test no longer mocks the main thread's end, and fails without this.
+It follows that a hung function holds the loop while no thread can start, as it always did in 89deb96.

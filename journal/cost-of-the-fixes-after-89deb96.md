@@ -50,10 +50,25 @@ Later fixes were timed in the same way.
 
 The host starved five runs of the second pair, so it shows nothing. The first and third show no cost. In the last, the largest node took 455 to 473 MB, against 381 to 393.
 
+The last fixes were timed in the same way. The second pair ran with the new build first.
+
+| Fixes | Commit | Ordinary median | Clearance p99 | Query p99 | Report p99 | The nodes' cores | Largest node, MB |
+|---|---|---|---|---|---|---|---|
+| Before | 29291334 | 51.7*, 56.5*, 52.2* | 64, 82, 100 | 46, 55, 44 | 53, 60, 53 | 14.9, 14.9, 14.9 | 400, 408, 409 |
+| Repeated and shared reports, cut pads, `may_outrank` and forgotten keys | 71385a5e | 55.9*, 53.8*, 52.2* | 130, 77, 64 | 71, 51, 45 | 74, 56, 53 | 16.7, 15.7, 15.2 | 472, 459, 452 |
+| Before | 29291334 | 57.4*, 56.0*, 54.0* | 93, 76, 72 | 57, 53, 49 | 62, 59, 56 | 14.7, 14.7, 14.9 | 448, 405, 404 |
+| Those, with hopped drones, windows over places and last words | 712e2db7 | 69.8*, 54.5*, 52.4* | 168, 81, 66 | 84, 52, 44 | 87, 57, 54 | 15.7, 14.5, 14.5 | 398, 397, 402 |
+| None | 89deb96 | 52.4*, 86*, 53.4* | 80, 422, 79 | 54, 352, 58 | 56, 341, 59 | 16.1, 13.5, 15.2 | 390, 383, 471 |
+| All together | efa34c53 | 108*, 65*, 155* | 224, 94, 342 | 156, 67, 227 | 158, 71, 229 | 14.5, 16.4, 13.3 | 425, 393, 410 |
+| None | 89deb96 | 51.1*, 50.5, 50.8 | 61, 61, 63 | 46, 43, 42 | 52, 51, 52 | 14.7, 13.1, 13.6 | 387, 380, 382 |
+| All together, as v0.5.0's nodes run | 2c99be4c | 51.2*, 53.5*, 51.8* | 61, 79, 69 | 43, 52, 47 | 52, 56, 53 | 13.7, 16.7, 14.9 | 410, 470, 472 |
+
+The host starved four runs of the third pair, three of them the new build's, so it was run again. In the fourth, the new build's medians are 0.1 to 3.0 ms above those of the runs before them. Its generator was late in all three, and 89deb96's in one. The largest node's memory varies by 80 MB between runs of one build, 89deb96 included, so these runs do not settle that cost.
+
 ## A wrong guess
 
 The fourth pair first looked like a cost of the drones' fixes, and the fifth like one of replication's. But 0a8cf9b0 was slow in one pair and quick in the next, and the build with both was quick. Runs take about 30 s, so every other one can have the turn of a minute in its timed load, when each node cuts a page of history. That is an inference, since those pairs did not record their times. The first pair kept clear of the turn. What the turn costs, before and after these fixes, has not been measured.
 
 ## Not timed apart
 
-These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were reads under `certified_only`, writes in a pool of one, `may_outrank`, or the fixes after b29d921d.
+These lie on the path of a filing, a query or a report, and are only in the total: admission at an overload's onset, the record of a refused change, reports with a replaced pass, the later fixes to places and take-offs, and timelines' looks for brief flags. The peak sends no mission file, no login and no F3548 request, so the fixes to those were not timed. Nor were reads under `certified_only`, writes in a pool of one, filings with `may_outrank`, or the bridge and the clients' token functions.
