@@ -34,3 +34,7 @@ In 6 of 56 hand-overs the pilot was also told `no clearance` as the command left
 **A sixth test lost every word of the arming for less than 2 s, or for good.** A climb of over 1 m since the last word of the ground now counts as a take-off by itself. See `TestAClimbIsReportedThoughNoWordOfItGetsThrough`. A radio that dies within that first metre still leaves no hazard, where 29291334 raised one. That is kept, since a drone that is picked up and switched off looks the same, and the older rule put a hazard on every next flight. See `TestKnownIssueALateLiftOffThatIsHeardForAnInstantIsNotReported`. The same test found false alarms at 7.5 s of lag, and for a carried drone that loses 3 s of heartbeats. Those err on the safe side, and are listed with the next paragraph's.
 
 **Still open.** The next flight is not found if it is another operator's, or if the list takes over 2 s, as 600 flights of 20 volumes did at 4 Mbit/s. The drone is then reported, as it always was. So is one whose radio fails for a few seconds just as it lifts off. A longer wait would delay the hazard of a drone that is truly late. An operator's query of the spot would be small, but names no flight. Letting it do so is a change of the API, and was not built. See `TestKnownIssueANextFlightThatIsNotFoundInTimeGetsAHazard`.
+
+**A seventh test found two more, and no fix has been tried for either.** With no heartbeat getting through, a drone that flies off level or downhill is never reported. Counting distance as well as height is the fix left to try. And a disarmed drone that is lifted over 1 m between two heartbeats, and then switched off, gets a hazard. 29291334 reported the first and had the second. See `TestKnownIssueALateDroneThatFliesLevelWithNoHeartbeatIsNotReported` and `TestKnownIssueADroneThatIsLiftedAndSwitchedOffAfterItsPlanGetsAHazard`.
+
+Seven tests in a row found a fault in this rule, each narrower than the last. It rests on guessing from lossy telemetry. A drone that names its flight, or an operator who ends each one, needs no guess.

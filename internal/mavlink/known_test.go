@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/message"
 
 	"github.com/airpact/airpact/client"
@@ -93,12 +92,33 @@ func TestKnownIssueALateLiftOffThatIsHeardForAnInstantIsNotReported(t *testing.T
 	var kept bool
 	simulate(t, func(r *rig) {
 		r.expire()
-		r.armed, r.alter = true, func(m message.Message) bool {
-			return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
-		}
+		r.armed, r.alter = true, losingWords
 		r.move(1, 0, 1.5)
 		r.sleep(30 * time.Second)
 		kept = r.last().Status == client.StatusAirborne
 	})
 	known.Issue(t, kept, "a drone that was heard to lift off after its plan gets no hazard")
+}
+
+func TestKnownIssueALateDroneThatFliesLevelWithNoHeartbeatIsNotReported(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.armed, r.alter = true, losingWords
+		r.move(15, 10, 0)
+		kept = r.last().Status == client.StatusAirborne
+	})
+	known.Issue(t, kept, "a drone that has flown 150 m after its plan gets no hazard")
+}
+
+func TestKnownIssueADroneThatIsLiftedAndSwitchedOffAfterItsPlanGetsAHazard(t *testing.T) {
+	var kept bool
+	simulate(t, func(r *rig) {
+		r.expire()
+		r.alter = losingWords // It is switched off before the next.
+		r.move(1, 0, 2.6)
+		r.sleep(10 * time.Second)
+		kept = r.last().Status == client.StatusGround
+	})
+	known.Issue(t, kept, "a disarmed drone is reported from the air")
 }

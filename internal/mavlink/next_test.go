@@ -175,9 +175,7 @@ func TestALiftOffIsReportedOnceTheRadioIsLost(t *testing.T) {
 			r.alter = changing(func(m *common.MessageExtendedSysState) { m.LandedState = common.MAV_LANDED_STATE_ON_GROUND })
 		},
 		"no word of its arming gets through": func(r *rig) {
-			r.alter = func(m message.Message) bool {
-				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
-			}
+			r.alter = losingWords
 			r.stay(2)
 		},
 	} {
@@ -211,9 +209,7 @@ func TestAClimbIsReportedThoughNoWordOfItGetsThrough(t *testing.T) {
 	for _, seconds := range []int{1, 20} {
 		simulate(t, func(r *rig) {
 			r.expire()
-			r.armed, r.alter = true, func(m message.Message) bool {
-				return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
-			}
+			r.armed, r.alter = true, losingWords
 			r.move(seconds, 0, 3)
 			if seconds == 1 {
 				r.sleep(4 * time.Second)

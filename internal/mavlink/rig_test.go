@@ -212,6 +212,11 @@ func losing[M message.Message](m message.Message) bool {
 	return !lost
 }
 
+// losingWords loses each message that says whether the drone is armed or landed.
+func losingWords(m message.Message) bool {
+	return losing[*common.MessageHeartbeat](m) && losing[*common.MessageExtendedSysState](m)
+}
+
 func (r *rig) Frames() <-chan frame.Frame { return r.frames }
 
 func (r *rig) Refuses(byte) bool { return r.refusing.Load() }
