@@ -210,3 +210,16 @@ func (f *flight) groundAt(p place) span {
 	}
 	return f.unknownGround(p)
 }
+
+// landingGround is groundAt for a landing, where landing_elevation_m stands in for unknown ground. It says nothing of any other place.
+func (f *flight) landingGround(p place) span {
+	if f.request.LandingElevationM != nil && !f.knowsGround(&geo.Volume{Center: p.at, RadiusM: min(p.radiusM, maxRadiusM)}) {
+		return f.homeAltitude()
+	}
+	return f.groundAt(p)
+}
+
+func (f *flight) knowsGround(under *geo.Volume) bool {
+	_, known := f.level(mission.Ground, under)
+	return known
+}

@@ -79,7 +79,7 @@ func (f *flight) checkDepth(p place) {
 // unknownGround returns what is reserved for ground that nothing gives.
 func (f *flight) unknownGround(p place) span {
 	ground := f.homeAltitude()
-	if f.isHome(p) || f.isAtAHome(p) || f.request.LandingElevationM != nil {
+	if f.isHome(p) || f.isAtAHome(p) {
 		return ground
 	}
 	f.doubts.ask(string(heights.NoGround), "the aircraft comes down away from home, where the ground is unknown; give its lowest and highest, in metres above sea level")
@@ -119,7 +119,7 @@ func (f *flight) leaveStop() {
 
 // stopGround returns the ground on which the aircraft stands.
 func (f *flight) stopGround() span {
-	ground := f.groundAt(f.now)
+	ground := f.landingGround(f.now)
 	if given := f.request.LandingElevationM; given != nil {
 		return ground.with(f.neededLevel(mission.Sea, &geo.Volume{Center: f.now.at}).plus(span{given[0], given[1]}))
 	}

@@ -114,3 +114,45 @@ func TestALineAboveTheSeaThatLeavesOutItsEndsHoldsBoth(t *testing.T) {
 		require.False(t, holds(45, 0) || holds(45.009, 240), name)
 	}
 }
+
+func TestALandingsElevationSaysNothingOfADrop(t *testing.T) {
+	const drop = "3 94 0 0 0 0 45.009 -93 40"
+	atTheLanding := func(r *Request) { r.LandingElevationM = []float64{249, 251} }
+	r := with(plan(arduCopter, "", takeOff, north, drop, landAtHome), atTheLanding)
+	require.ErrorContains(t, doubtOf(t, r), "set ground_elevation_m")
+	flights, err := FlyAloft(r, nil)
+	require.NoError(t, err)
+	require.True(t, flights[0].Plan.Contains(geo.LngLat{Lng: -93, Lat: 45.009}, 222-100, after(280)))
+	require.NoError(t, doubtOf(t, with(plan(arduCopter, "", takeOff, north, landHere), atTheLanding)))
+}
+
+func TestALineThatEndsLevelWithItsTakeOffMayHangOverAValley(t *testing.T) {
+	for name, ground := range map[string][]float64{"known ground": {150, 250}, "unknown ground": nil} {
+		for _, endM := range []float64{5, -40} {
+			r := with(hop("takeoff", 0), func(r *Request) {
+				r.Waypoints, r.AltitudeM = [][]float64{{-93, 45, 30}, {-93, 45.009, endM}}, nil
+				r.Lands, r.GroundElevationM = nil, ground
+			})
+			holdsDescent := func() bool {
+				flights, err := Fly(r, nil)
+				require.NoError(t, err, name)
+				return flights[0].Plan.Contains(geo.LngLat{Lng: -93, Lat: 45.009}, 130, after(190))
+			}
+			require.True(t, holdsDescent(), "%s, %v m", name, endM)
+			r.Lands = new(false)
+			require.False(t, holdsDescent(), "%s, %v m", name, endM)
+		}
+	}
+}
+
+func TestADroneInTheAirLandsALineOnUnknownGround(t *testing.T) {
+	for above, heightM := range map[string]float64{"takeoff": 60, "sea_level": 310} {
+		r := with(hop(above, heightM), func(r *Request) { r.TakesOff, r.GroundElevationM = new(false), nil })
+		require.ErrorContains(t, doubtOf(t, r), "set ground_elevation_m")
+		flights, err := FlyAloft(r, nil)
+		require.NoError(t, err)
+		for _, altitudeM := range []float64{270, 222, 140} {
+			require.True(t, flights[0].Plan.Contains(geo.LngLat{Lng: -93, Lat: 45.009}, altitudeM, after(190)), "above %s, at %v m", above, altitudeM)
+		}
+	}
+}

@@ -49,7 +49,8 @@ func (f *flight) finishBy(finish mission.Finish) {
 		f.returnHome(nil)
 	case mission.Land:
 		f.circle()
-		f.land(f.landingAt(f.now, f.groundAt(f.now)))
+		ground := f.groundAt(f.now)
+		f.land(f.landingAt(f.now, ground, ground))
 	case mission.FirstWaypoint, mission.Reverse:
 		f.openEnd()
 		waypoints := slices.DeleteFunc(f.sequence(0), func(it *mission.Item) bool {
@@ -106,7 +107,7 @@ func (f *flight) returnHome(rest []*mission.Item) {
 			}
 			f.cruise(to, f.now.altitude)
 			f.lose(overHomeS)
-			f.land(f.landingAt(f.now, ground))
+			f.land(f.landingAt(f.now, f.groundAt(f.now), ground))
 			if next := nextPlace(rest); next != nil && isTakeOff(next) {
 				f.follow(rest)
 			}

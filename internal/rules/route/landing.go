@@ -33,9 +33,9 @@ type landing struct {
 	lowestM, aimM float64
 }
 
-// landingAt returns a landing that no item describes.
-func (f *flight) landingAt(at place, ground span) landing {
-	l := landing{place: at, ground: ground, lowestM: f.groundAt(at).low, aimM: math.Inf(-1)}
+// landingAt returns a landing that no item describes. It reserves the ground beneath, and also the other altitudes.
+func (f *flight) landingAt(at place, beneath, others span) landing {
+	l := landing{place: at, ground: beneath.with(others), lowestM: beneath.low, aimM: math.Inf(-1)}
 	if f.isHome(at) {
 		l.lowestM = f.setHomeAltitude().low // It has stood there.
 	}
@@ -45,7 +45,7 @@ func (f *flight) landingAt(at place, ground span) landing {
 // landBy carries out a landing item.
 func (f *flight) landBy(it *mission.Item, to place) {
 	stated := f.placeOf(it).altitude
-	l := f.landingAt(to, stated.with(f.groundAt(to)))
+	l := f.landingAt(to, f.landingGround(to), stated)
 	if given := f.request.LandingElevationM; given != nil {
 		strip := f.neededLevel(mission.Sea, &geo.Volume{Center: to.at}).plus(span{given[0], given[1]})
 		if it.Reference == mission.Ground {
@@ -108,7 +108,7 @@ func (f *flight) land(l landing) {
 	m := move{to: place{at: l.at, radiusM: f.now.radiusM, altitude: l.ground}}
 	if pastM := f.glidePastM(l, topM-sunkM, finalM); pastM > 0 {
 		m.to.radiusM += pastM
-		m.to.altitude = m.to.altitude.with(f.groundAt(m.to))
+		m.to.altitude = m.to.altitude.with(f.landingGround(m.to))
 		f.lose(pastM / min(arduPlaneMS.low, f.speed(across).low))
 	}
 	m.altitude = f.now.altitude.with(m.to.altitude)

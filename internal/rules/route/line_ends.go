@@ -7,6 +7,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
@@ -48,10 +49,12 @@ func (f *flight) isOverLand(it *mission.Item) bool {
 	return surface == mission.Takeoff || surface == mission.Ground
 }
 
-// mayHang reports whether the aircraft is at an end, above the sea or the ellipsoid, that may be in the air.
+// mayHang reports whether the aircraft is at an end that may be in the air, although its height does not say so.
+// A height above the take-off says that only over the take-off: elsewhere the ground may be a valley's.
 // An end straight beneath its neighbour is a pad, unless the ground is known to be lower.
 func (f *flight) mayHang(end, neighbour *mission.Item) bool {
-	if f.isOverLand(end) || f.request.Aircraft == "aeroplane" {
+	fromLandBeneath := f.isOverLand(end) && (f.now.follows == mission.Ground || isSamePad(*f.firstAt, *end.At))
+	if fromLandBeneath || f.request.Aircraft == "aeroplane" {
 		return false
 	}
 	_, groundKnown := f.level(mission.Ground, &geo.Volume{Center: f.now.at})
@@ -94,9 +97,29 @@ func (f *flight) lineStart(first place) place {
 
 // landLine comes straight down from where the aircraft is, and allows for the slow last part.
 func (f *flight) landLine() {
+	atTakeOff := f.surfaceUnder(f.now) == mission.Takeoff
+	if !atTakeOff && !f.knowsGround(&geo.Volume{Center: f.now.at}) {
+		f.landOnUnknownGround()
+		return
+	}
 	pad := f.padUnder(f.now)
 	f.goTo(pad)
 	f.add(move{to: pad, altitude: pad.altitude.plus(upTo(slowM)), moving: upTo(slowM / slowMS)})
+}
+
+// landOnUnknownGround is a doubt, and no refusal, so that a drone in the air gets its descent.
+func (f *flight) landOnUnknownGround() {
+	ground := f.groundOrDrop()
+	if f.request.Above == client.AboveTakeoff {
+		ground = ground.with(exactly(f.homeAltitude().low - unknownDropM))
+	}
+	f.verticalS(ground.minus(f.now.altitude)) // It notes a rate that is lacking.
+	f.holdDescent(ground)
+	asks := &f.doubts
+	if f.Needs != nil { // The route is refused anyway, and one retry should be enough.
+		asks = &f.Missing
+	}
+	asks.need(string(heights.NoGround), nil)
 }
 
 // mayLandLine is for a line that does not say whether it lands. A drone in the air gets the column beneath its last point.
@@ -107,13 +130,17 @@ func (f *flight) mayLandLine() {
 	}
 }
 
-// padUnder returns the ground beneath one of a line's ends. The take-off's elevation says nothing of another place.
-func (f *flight) padUnder(end place) place {
-	surface := mission.Ground
+// surfaceUnder returns what gives the ground beneath one of a line's ends. The take-off's elevation says nothing of another place.
+func (f *flight) surfaceUnder(end place) mission.Reference {
 	if f.request.takesOff() && f.request.Above == client.AboveTakeoff && end.at == *f.firstAt {
-		surface = mission.Takeoff
+		return mission.Takeoff
 	}
-	pad := f.raised(end, surface, 0)
+	return mission.Ground
+}
+
+// padUnder returns the ground beneath one of a line's ends.
+func (f *flight) padUnder(end place) place {
+	pad := f.raised(end, f.surfaceUnder(end), 0)
 	// A line at 60 m above the sea, over ground at 400 m, was meant to be above something else.
 	depthM := pad.altitude.low - end.altitude.high
 	if f.Needs == nil && depthM > or(f.request.VerticalMarginM, DefaultVerticalMarginM) {

@@ -33,8 +33,9 @@ func TestALineThatTakesOffAndLandsHoldsItsClimbAndDescent(t *testing.T) {
 
 func TestALineAsksForTheGroundOnWhichItLands(t *testing.T) {
 	r := with(hop("takeoff", 60), func(r *Request) { r.GroundElevationM = nil })
-	_, err := planOf(r)
-	require.ErrorContains(t, err, "set ground_elevation_m")
+	require.ErrorContains(t, doubtOf(t, r), "set ground_elevation_m")
+	_, err := planOf(with(hop("takeoff", 60), func(r *Request) { r.GroundElevationM, r.ClimbMS = nil, nil }))
+	require.ErrorContains(t, err, "set ground_elevation_m", "it is listed beside any other need")
 	r.Waypoints = append(r.Waypoints, r.Waypoints[0])
 	checkSightings(t, r, []sighting{{-93, 45, 222, 260}}, nil)
 }
