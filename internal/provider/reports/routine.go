@@ -39,23 +39,31 @@ func (r *Report) AnswerRoutine() (_ Tracking, isRoutine bool) {
 // MayBeShed says, at little cost, whether a routine report may be left out. It must follow a barrier.
 func (r *Report) MayBeShed() bool {
 	x := r.desk.index
-	return !needsLastWords(x) && x.Get(r.routineBy.ID) == r.routineBy
+	return !needsLastWords(x) && x.Get(r.routineBy.ID) == r.routineBy && r.mayBeRoutine(r.routineBy)
 }
 
 // asRoutine goes by a copy of the flight, which may be nil.
 func (r *Report) asRoutine(e *index.Entry) (_ Tracking, isRoutine bool) {
-	switch d := r.desk; {
-	case e == nil, !r.isAdmittedBy(e):
+	if !r.mayBeRoutine(e) {
 		return Tracking{}, false
-	case e.Priority > 0, e.State != index.Activated:
-		return Tracking{}, false // An emergency, or a drone in trouble.
-	case d.isFlagged(e.ID):
-		return Tracking{}, false // Its way out starts from its exact position: see Locate.
-	case !r.IsGiven() && !d.flights.IsNamed(e):
-		return Tracking{}, false // Take saves the name again.
 	}
 	j, err := r.assess(e)
 	return j.Tracking, err == nil && !j.isNeeded && j.isInOrder()
+}
+
+// mayBeRoutine asks all that does not depend on the position. A flag or a name can change while the flight's copy stays the same.
+func (r *Report) mayBeRoutine(e *index.Entry) bool {
+	switch d := r.desk; {
+	case e == nil, !r.isAdmittedBy(e):
+		return false
+	case e.Priority > 0, e.State != index.Activated:
+		return false // An emergency, or a drone in trouble.
+	case d.isFlagged(e.ID):
+		return false // Its way out starts from its exact position: see Locate.
+	case !r.IsGiven() && !d.flights.IsNamed(e):
+		return false // Take saves the name again.
+	}
+	return true
 }
 
 func (t Tracking) isInOrder() bool { return t.Conforming && t.Doubt == "" }

@@ -181,6 +181,18 @@ func TestNoReportIsShedThatANodeMayYetNeed(t *testing.T) {
 			shedsOnlyB(h)
 		})
 	})
+	t.Run("a closure has come over the drone unknown to the node", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			authority := hover(t)
+			lagging := authority.at("alpha-2")
+			time.Sleep(time.Second)
+			lagging.IndexLog.Lag(true)
+			authority.bearer = authority.Credentials.Provider
+			authority.do(201, "PUT", "/v1/restrictions/"+lateUUID, client.RestrictionRequest{Volumes: fromNow(0).Volumes})
+			defer lagging.overload()()
+			require.JSONEq(t, "[200,429]", lagging.report(over("a", 0), over("b", 20)).Get("#.status").Raw)
+		})
+	})
 	t.Run("version 5 may log it as the drone's last word", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := hoverIn(t, providertest.Options{Nodes: 2, Charter: func(c *charter.Charter) { c.SetInForce(5) }})
