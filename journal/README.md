@@ -302,6 +302,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [last-check-of-0e65078e](last-check-of-0e65078e.md) | The check of the promises for 0e65078e, with a judge of its own | Record |
 | [audit-of-the-manual-and-the-leads](audit-of-the-manual-and-the-leads.md) | Is each contradiction and lead settled? | Record |
 | [last-check-of-v0.5.0](last-check-of-v0.5.0.md) | The last check of v0.5.0 | Record |
+| [testing-the-fast-paths](testing-the-fast-paths.md) | A second tester tries routine reports, binary events and reads from memory, and traces a stall | Record |
 | [leads-that-showed-no-bug](leads-that-showed-no-bug.md) | Leads that led to no change | Record |
 | [scripts-whose-set-up-changed](scripts-whose-set-up-changed.md) | Scripts that first showed a bug, and no longer run as they are | Record |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests that changed between 94392fcd and 29291334 | Record |
