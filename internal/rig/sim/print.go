@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/airpact/airpact/internal/rig/sim/meter"
 )
@@ -23,6 +24,7 @@ func (r *Result) Print(w io.Writer) {
 	}
 	meter.PrintTable(w, append(timings, meter.Row{Name: "generator's lateness", Summary: r.Lateness}.Cells())...)
 	sayf("")
+	r.printStages(w)
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		sayf("%s: %d", name, r.Counts[name])
 	}
@@ -72,6 +74,21 @@ func (r *Result) Print(w io.Writer) {
 	if r.Void {
 		sayf("VOID: %s", r.whyVoid())
 	}
+}
+
+func (r *Result) printStages(w io.Writer) {
+	if r.TypicalFiling == nil {
+		return
+	}
+	row := func(name string, stages *meter.Stages) string {
+		cells := []string{name, fmt.Sprintf("%.1f", stages.Ms)}
+		for _, stage := range meter.StageNames {
+			cells = append(cells, fmt.Sprintf("%.1f", stages.ByStage[stage]))
+		}
+		return strings.Join(cells, "\t")
+	}
+	meter.PrintTable(w, "a filing at its node, ms\tin all\t"+strings.Join(meter.StageNames, "\t"), row("typical", r.TypicalFiling), row("slowest 1%", r.SlowestFilings))
+	_, _ = fmt.Fprintln(w)
 }
 
 func (r *Result) whyVoid() string {

@@ -159,6 +159,10 @@ type Result struct {
 	Counts      map[string]int    `json:"counts,omitempty"`
 	Mix         Mix               `json:"mix"`
 
+	// TypicalFiling and SlowestFilings say what the middle tenth and the slowest hundredth waited for at their nodes.
+	TypicalFiling  *meter.Stages `json:"typical_filing,omitempty"`
+	SlowestFilings *meter.Stages `json:"slowest_filings,omitempty"`
+
 	NodeCores      float64       `json:"node_cores"`
 	NodeMostMB     int           `json:"node_most_mb"`
 	Nodes          []meter.Usage `json:"nodes"`
@@ -243,6 +247,11 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	r.GeneratorUs, r.GeneratorBytes = float64(m.Generator.CPU.Microseconds())/requests, float64(m.Generator.Bytes)/requests
 	r.ProxyCores, r.WentFirst = m.Proxies.Seconds()/r.DurationS, m.WentFirst
 	r.NodeCores, r.NodeMostMB = meter.Total(m.Nodes)
+	filings := meter.Bands{}
+	for _, node := range m.Nodes {
+		filings.Add(node.Bands, 1)
+	}
+	r.TypicalFiling, r.SlowestFilings = filings.Typical(), filings.Slowest()
 	scenario, _ := findScenario(config.Scenario)
 	byProvider := make([]tally, len(providers))
 	var surviving []sample

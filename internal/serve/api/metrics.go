@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -18,6 +19,7 @@ type metrics struct {
 	answers *prometheus.CounterVec
 	waits   *prometheus.HistogramVec
 	events  prometheus.Counter
+	filings *filingStages
 }
 
 func (s *Server) newMetrics() metrics {
@@ -41,8 +43,11 @@ func (s *Server) newMetrics() metrics {
 	gauge("event_history_bytes", "Memory kept for streams that resume.", nil, func() float64 { return float64(stats().RingBytes) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "airpact_event_resyncs_total", Help: "Readers told to query again."},
 		func() float64 { return float64(stats().Resyncs) })
+	filings := &filingStages{}
+	s.config.Registry.MustRegister(filings)
 	return metrics{
-		events: add.NewCounter(prometheus.CounterOpts{Name: "airpact_events_total", Help: "Events sent."}),
+		filings: filings,
+		events:  add.NewCounter(prometheus.CounterOpts{Name: "airpact_events_total", Help: "Events sent."}),
 		answers: add.NewCounterVec(prometheus.CounterOpts{
 			Name: "airpact_http_answers_total", Help: "Answers, by route and status.",
 		}, []string{"route", "status"}),
@@ -94,4 +99,9 @@ func (m *routeMetrics) count(status int) {
 	(*counter).Inc()
 }
 
-func (m *routeMetrics) observe(wait time.Duration) { m.waits().Observe(wait.Seconds()) }
+func (m *routeMetrics) observe(ticket *admission.Ticket, wait time.Duration) {
+	m.waits().Observe(wait.Seconds())
+	if m.pattern == filingRoute {
+		m.all.filings.add(wait, stagesOf(ticket, wait))
+	}
+}

@@ -205,6 +205,8 @@ func TestMetricsHoldNoFlightID(t *testing.T) {
 	var text []byte
 	require.NoError(t, n.operator.Do(t.Context(), client.Request{Method: "GET", Path: "/metrics"}, &text))
 	require.Contains(t, string(text), `airpact_http_answers_total{route="PUT /v1/flights/{id}",status="201"} 1`)
+	require.Regexp(t, `airpact_filings_total\{up_to_ms="[0-9.]+"\} 1\n`, string(text))
+	require.Contains(t, string(text), `airpact_filing_stage_seconds_total{stage="leader",up_to_ms=`)
 	require.NotContains(t, string(text), "private-id")
 }
 

@@ -22,7 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/admission"
 )
 
 const (
@@ -112,21 +111,15 @@ func (c *Call) tell(began time.Time, took time.Duration) {
 }
 
 func (c *Call) facts(took time.Duration) []attribute.KeyValue {
-	turn, book, pool := c.ticket.Waited(admission.Turn), c.ticket.Waited(admission.Book), c.ticket.Waited(admission.Pool)
-	behind := c.ticket.Waited(admission.Behind)
-	return []attribute.KeyValue{
+	facts := []attribute.KeyValue{
 		attribute.String("request_id", c.Writer.Header().Get(client.RequestIDHeader)),
 		attribute.String("code", c.code),
 		attribute.Float64("total_ms", milliseconds(took)),
-		attribute.Float64("admission_ms", milliseconds(turn)),
-		attribute.Float64("book_ms", milliseconds(book)),
-		attribute.Float64("pool_ms", milliseconds(pool)),
-		attribute.Float64("leader_ms", milliseconds(c.ticket.Waited(admission.Leader))),
-		attribute.Float64("disk_ms", milliseconds(c.ticket.Waited(admission.Disk))),
-		attribute.Float64("applying_ms", milliseconds(c.ticket.Waited(admission.Applying))),
-		attribute.Float64("pool_behind_ms", milliseconds(behind)),
-		attribute.Float64("other_ms", milliseconds(max(0, took-turn-book-pool-behind))),
 	}
+	for stage, wait := range stagesOf(&c.ticket, took) {
+		facts = append(facts, attribute.Float64(stageNames[stage]+"_ms", milliseconds(wait)))
+	}
+	return facts
 }
 
 // export records the call as one span, under the caller's if ctx has one.

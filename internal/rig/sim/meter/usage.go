@@ -28,6 +28,10 @@ type Usage struct {
 	Cores float64 `json:"cores"` // CPU seconds a second, over the whole watch
 	// MemoryMB is its resident memory at each reading that it answered.
 	MemoryMB []int `json:"memory_mb"`
+	// Bands has the filings that it answered during the watch, and the next two sum them up.
+	Bands   Bands   `json:"-"`
+	Typical *Stages `json:"typical_filing,omitempty"`
+	Slowest *Stages `json:"slowest_filings,omitempty"`
 }
 
 // Watch reads the servers' CPU and memory about twenty times, evenly from
@@ -39,53 +43,61 @@ func Watch(ctx context.Context, servers []Server, start time.Time, length time.D
 	for i, server := range servers {
 		all.Go(func() {
 			u := &usage[i]
-			u.Name = server.Name
-			var lastCPUSeconds float64
+			u.Name, u.Bands = server.Name, Bands{}
+			var last reading
 			for r := 0; r <= readings && sleepUntil(ctx, start.Add(length*time.Duration(r)/time.Duration(readings))); r++ {
-				cpuSeconds, memoryBytes, err := server.read(ctx)
+				now, err := server.read(ctx)
 				if err != nil {
 					continue // it may have been killed on purpose
 				}
-				if cpuSeconds < lastCPUSeconds {
-					lastCPUSeconds = 0 // restarted
+				if now.cpuSeconds < last.cpuSeconds {
+					last = reading{} // restarted
 				}
 				if u.MemoryMB != nil {
-					u.Cores += (cpuSeconds - lastCPUSeconds) / length.Seconds()
+					u.Cores += (now.cpuSeconds - last.cpuSeconds) / length.Seconds()
+					u.Bands.Add(now.bands, 1)
+					u.Bands.Add(last.bands, -1)
 				}
-				lastCPUSeconds = cpuSeconds
-				u.MemoryMB = append(u.MemoryMB, int(memoryBytes/1e6))
+				last = now
+				u.MemoryMB = append(u.MemoryMB, int(now.memoryBytes/1e6))
 			}
+			u.Typical, u.Slowest = u.Bands.Typical(), u.Bands.Slowest()
 		})
 	}
 	all.Wait()
 	return usage
 }
 
-func (s Server) read(ctx context.Context) (cpuSeconds, memoryBytes float64, err error) {
+type reading struct {
+	cpuSeconds, memoryBytes float64
+	bands                   Bands
+}
+
+func (s Server) read(ctx context.Context) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.MetricsURL, nil)
 	if err != nil {
-		return 0, 0, err
+		return reading{}, err
 	}
 	if s.Credential != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Credential)
 	}
 	response, err := (&http.Transport{TLSClientConfig: s.TLS, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
 	if err != nil {
-		return 0, 0, err
+		return reading{}, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
 	if err != nil {
-		return 0, 0, err
+		return reading{}, err
 	}
 	cpu, memory := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
 	if len(cpu) == 0 || len(memory) == 0 {
-		return 0, 0, fmt.Errorf("%s publishes no process metrics", s.MetricsURL)
+		return reading{}, fmt.Errorf("%s publishes no process metrics", s.MetricsURL)
 	}
-	return cpu[0].GetCounter().GetValue(), memory[0].GetGauge().GetValue(), nil
+	return reading{cpu[0].GetCounter().GetValue(), memory[0].GetGauge().GetValue(), readBands(families)}, nil
 }
 
 // Total returns the cores used by all the servers, and the most memory that
