@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -16,6 +17,8 @@ type log struct {
 	lastLarge uint64   // the last entry of earlyBytes or more
 	seatsAt   []uint64 // the indexes of its KindSeats entries
 	heads     heads
+	// leastBytes is the least that it has held since it was read from the disk.
+	leastBytes int
 }
 
 func (l *log) reset(base ledger.Point) { *l = log{base: base} }
@@ -124,6 +127,7 @@ func (l *log) compact(through uint64, keepBytes int) {
 		l.entries[0] = nil
 		l.entries = l.entries[1:]
 	}
+	l.leastBytes = min(l.leastBytes, l.bytesAfter(0))
 	for len(l.seatsAt) > 0 && l.seatsAt[0] <= l.base.Index {
 		l.seatsAt = l.seatsAt[1:]
 	}
@@ -155,9 +159,11 @@ func firstBytes(entries []*ledger.Entry, maxBytes uint64) []*ledger.Entry {
 // behind. Past it, a node takes no more entries.
 const maxBacklogBytes = 96 << 20
 
+// backlogged counts from the least that the log has held in this start. A node starts with all of the log since
+// its snapshot. If it took no entries until it had replayed that, the other seats would blame the leader.
 func (c *Core) backlogged() bool {
 	behind := c.view.Applied.Index < c.commit || len(c.writer.pending) > 0
-	return behind && c.log.bytesAfter(0) > c.KeepBytes+maxBacklogBytes
+	return behind && c.log.bytesAfter(0) > max(c.KeepBytes, c.log.leastBytes)+cmp.Or(c.BacklogBytes, maxBacklogBytes)
 }
 
 // PrepareAheadBytes is how far ahead of the machine entries are prepared. Work

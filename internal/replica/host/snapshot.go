@@ -16,15 +16,16 @@ import (
 // saved once a majority has signed that checkpoint, so every stored snapshot
 // carries its own proof.
 type saver struct {
-	stretch       float64      // lengthens the gap between snapshots, so that nodes take turns
-	sinceBytes    atomic.Int64 // of log since the last save began
-	rosterVersion uint64       // at the last save; a snapshot signed with retired keys is no use to others
-	captured      *capture
-	saving        atomic.Bool
-	lastBytes     atomic.Int64
-	needed        atomic.Bool // the last save failed, or lacks a majority's signatures
-	asked         atomic.Bool // a rival waits for a new one
-	suspect       atomic.Bool // a read met damage
+	stretch          float64      // lengthens the gap between snapshots, so that nodes take turns
+	sinceBytes       atomic.Int64 // of log since the last save began
+	sinceCheckpoints atomic.Int64 // likewise; there is about one a second
+	rosterVersion    uint64       // at the last save; a snapshot signed with retired keys is no use to others
+	captured         *capture
+	saving           atomic.Bool
+	lastBytes        atomic.Int64
+	needed           atomic.Bool // the last save failed, or lacks a majority's signatures
+	asked            atomic.Bool // a rival waits for a new one
+	suspect          atomic.Bool // a read met damage
 	// checkpoint is this node's statement, if the last applied entry asked for one.
 	checkpoint *wire.Certificate
 }
@@ -43,10 +44,10 @@ type capture struct {
 // entryCostBytes stands for the time that replaying any entry takes, however small.
 const entryCostBytes = 1 << 10
 
-// logPerSnapshot is how many times a snapshot's size the log grows before the next.
-// That keeps the cost of snapshots for each entry constant, however large the state.
-// A restart holds that log in memory and replays it, so more would save little and cost much.
-const logPerSnapshot = 2
+// A restart replays the log since the snapshot, which takes several times as long for each byte as loading that.
+// So a snapshot is due once the log is half its size. But under a heavy load that would be every few seconds. So saving
+// takes savedPerCheckpoint of the disk at most, until the log is twice its size: journal/restart.md.
+const leastLogPerSnapshot, mostLogPerSnapshot, savedPerCheckpoint = 0.5, 2, 8 << 20
 
 // Refresh asks for a snapshot at the next checkpoint, if that would be less to send than
 // the log since the stored one. So no rival can make this node write more snapshot than log.
@@ -57,6 +58,11 @@ func (h *Host) Refresh() (pending func() bool) {
 		s.asked.Store(true)
 	}
 	return func() bool { return s.asked.Load() || s.saving.Load() }
+}
+
+func (s *saver) beginGap() {
+	s.sinceBytes.Store(0)
+	s.sinceCheckpoints.Store(0)
 }
 
 func (s *saver) drop() {
@@ -78,6 +84,7 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 	s := &h.saver
 	s.checkpoint = o.Checkpoint
 	if o.Checkpoint != nil {
+		s.sinceCheckpoints.Add(1)
 		h.loans.age(1)
 		clear(h.downloads) // The log is moving again, so half-fetched snapshots are not needed.
 	}
@@ -101,7 +108,11 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 // SnapshotDue reports whether the log has grown enough for the next snapshot. Any goroutine may call it.
 func (h *Host) SnapshotDue() bool {
 	s := &h.saver
-	gapBytes := s.stretch * float64(max(int64(h.SnapshotBytes), logPerSnapshot*s.lastBytes.Load()))
+	size, logPerSnapshot := s.lastBytes.Load(), float64(mostLogPerSnapshot)
+	if s.sinceCheckpoints.Load()*savedPerCheckpoint >= size {
+		logPerSnapshot = leastLogPerSnapshot
+	}
+	gapBytes := s.stretch * max(float64(h.SnapshotBytes), logPerSnapshot*float64(size))
 	return float64(s.sinceBytes.Load()) >= gapBytes && !h.store.FilesHeld()
 }
 
@@ -130,7 +141,7 @@ func (h *Host) Cosigned(cert *wire.Certificate) (save func() error) {
 	}
 	s.captured, s.rosterVersion = nil, h.Ledger.View().Roster.Version
 	s.saving.Store(true)
-	s.sinceBytes.Store(0)
+	s.beginGap()
 	s.asked.Store(false)
 	return func() error {
 		defer s.saving.Store(false)

@@ -82,7 +82,7 @@ func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point)
 	h.panics.applied.Store(view.Applied.Index)
 	h.saver.drop()
 	h.saver.checkpoint = nil
-	h.saver.sinceBytes.Store(0)
+	h.saver.beginGap()
 	h.saver.rosterVersion = view.Roster.Version
 	if err := h.save(h.capture(), cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)

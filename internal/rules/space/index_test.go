@@ -174,7 +174,12 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream")))
 		s := sky{r, origins[r.IntN(len(origins))], 10 * math.Pow(2e4, r.Float64()), second * math.Pow(1e7, r.Float64())}
 		x, live := New[*geo.Plan](), map[*geo.Plan]Handle{}
-		var plans []*geo.Plan
+		plans := make([]*geo.Plan, r.IntN(2)*r.IntN(changes/2)) // Half of the indexes begin by being loaded.
+		for n := range plans {
+			plans[n] = s.plan(t)
+			live[plans[n]] = Handle(n + 1)
+		}
+		x.Load(plans, func(p *geo.Plan) *geo.Plan { return p })
 		for step := 0; step < changes || len(plans) > 0; step++ {
 			if step < changes && (len(plans) == 0 || r.IntN(4) > 0) {
 				p := s.plan(t)
