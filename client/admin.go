@@ -16,6 +16,8 @@ type Status struct {
 	Voter    bool   `json:"voter"`
 	Leader   string `json:"leader"`
 	Pool     string `json:"pool,omitempty"`
+	// Zone is where the node says that it is, if anywhere.
+	Zone string `json:"zone,omitempty"`
 	// Assurance is what a clearance would now get: Certified or Majority. It is empty while the index is not ready.
 	Assurance string `json:"assurance,omitempty"`
 	// Version is the program's, and Charter the charter's.
@@ -49,6 +51,10 @@ type LogStatus struct {
 	Slow []string `json:"slow,omitempty"`
 	// Waiting says what a node that is not ready is waiting for.
 	Waiting string `json:"waiting,omitempty"`
+	// Awaits names a silent node of this provider, which must be started or retired before this seat helps to certify.
+	Awaits string `json:"awaits,omitempty"`
+	// Spreading says that this seat means to hand over to a sibling in an emptier zone.
+	Spreading bool `json:"spreading,omitempty"`
 	// Peers has one entry for each seat.
 	Peers []Peer `json:"peers"`
 	// Checkpoint is the newest one that a majority signed and this node matches.
@@ -60,6 +66,8 @@ type LogStatus struct {
 type Peer struct {
 	Party string `json:"party"`
 	Node  string `json:"node"`
+	// Zone is where its node last said that it is, if anywhere.
+	Zone string `json:"zone,omitempty"`
 	// Heard is whether it was heard from directly of late. A mirror hears few seats.
 	Heard  bool   `json:"heard"`
 	Commit uint64 `json:"commit"`

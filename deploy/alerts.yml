@@ -9,8 +9,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has proof that {{ $labels.party }} signed two histories of the {{ $labels.log }}"
 
+      - alert: AirpactZones
+        expr: max by (job) (airpact_log_alarm{kind="zones"}) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The seats are not spread over zones, so the loss of one zone could stop the pool"
+
       - alert: AirpactAlarm
-        expr: airpact_log_alarm{kind!="fork"} == 1
+        expr: airpact_log_alarm{kind!~"fork|zones"} == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} raised the alarm {{ $labels.kind }} in the {{ $labels.log }} {{ $labels.party }}"

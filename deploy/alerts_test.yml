@@ -60,6 +60,7 @@ tests:
       - {series: 'airpact_log_waiting{instance="n1",log="book"}', values: 1+0x30}
       - {series: 'airpact_log_alarm{instance="n1",log="book",kind="disk"}', values: 1+0x30}
       - {series: 'airpact_log_alarm{instance="n1",log="index",kind="fork"}', values: 1+0x30}
+      - {series: 'airpact_log_alarm{instance="n1",log="index",kind="zones"}', values: 1+0x30}
       - {series: 'airpact_log_checkpoint_age_seconds{instance="n1",log="index"}', values: 0+60x30}
       - {series: 'airpact_log_term{instance="n1",log="index"}', values: 0+1x30}
       - {series: 'airpact_http_answers_total{instance="n1",route="r",status="200"}', values: 0+900x30}
@@ -93,3 +94,4 @@ tests:
           - {labels: '{alertname="AirpactShedding"}', value: 1}
           - {labels: '{alertname="AirpactSlowClearance"}', value: 1}
           - {labels: '{alertname="AirpactWaiting"}', value: 1}
+          - {labels: '{alertname="AirpactZones"}', value: 1}

@@ -293,7 +293,7 @@ func rotateKeyCommand() *cobra.Command {
 }
 
 func addNodeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add-node NAME=HOST:PORT", Short: "Add a node of this provider; its API takes PORT and its peers PORT+1", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "add-node NAME=HOST:PORT[@ZONE]", Short: "Add a node of this provider; its API takes PORT and its peers PORT+1", Args: cobra.ExactArgs(1)}
 	var where placeFlags
 	where.register(cmd)
 	return memberCommand(cmd, func(m *pool.Member, args []string) error {

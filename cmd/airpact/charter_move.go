@@ -14,7 +14,7 @@ import (
 
 func moveNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "move-node NAME=HOST:PORT...",
+		Use:   "move-node NAME=HOST:PORT[@ZONE]...",
 		Short: "Give some of this provider's nodes new addresses",
 		Long: `Give some of this provider's nodes new addresses, in the charter and in their
 folders here. If none of its nodes runs, get 'airpact charter show --json' from

@@ -52,7 +52,7 @@ func memberDirFlag(cmd *cobra.Command, dir *string) {
 // placeFlags say where new nodes run.
 type placeFlags struct{ tlsCert, tlsKey string }
 
-const placeSyntax = "NAME=HOST:PORT; the API takes PORT and peers PORT+1"
+const placeSyntax = "NAME=HOST:PORT or NAME=HOST:PORT@ZONE; the API takes PORT and peers PORT+1"
 
 func (f *placeFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.tlsCert, "tls-cert", "", "the API's certificate, as a path on the node's machine (default: generate one for clients to pin)")
@@ -62,12 +62,13 @@ func (f *placeFlags) register(cmd *cobra.Command) {
 
 func (f *placeFlags) parse(text string) (pool.Place, error) {
 	name, addr, _ := strings.Cut(text, "=")
+	addr, zone, _ := strings.Cut(addr, "@")
 	host, portText, _ := net.SplitHostPort(addr)
 	port, err := strconv.Atoi(portText)
 	if err != nil || name == "" || host == "" {
 		return pool.Place{}, fmt.Errorf("%q is not a node: write %s", text, placeSyntax)
 	}
-	return pool.Place{Name: name, Host: host, APIPort: port, PeerPort: port + 1, TLSCert: f.tlsCert, TLSKey: f.tlsKey}, nil
+	return pool.Place{Name: name, Host: host, APIPort: port, PeerPort: port + 1, Zone: zone, TLSCert: f.tlsCert, TLSKey: f.tlsKey}, nil
 }
 
 func (f *placeFlags) parseAll(texts []string) (places []pool.Place, _ error) {
@@ -91,7 +92,7 @@ func initProviderCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "provider",
 		Short:   "Make one provider's keys, nodes' folders and public card",
-		Example: "  airpact init provider --dir corvid --id corvid --name 'Corvid Ops' --region corvid.geojson \\\n    --node corvid-1=a.corvid.example:7400 --node corvid-2=b.corvid.example:7400 --node corvid-3=c.corvid.example:7400",
+		Example: "  airpact init provider --dir corvid --id corvid --name 'Corvid Ops' --region corvid.geojson \\\n    --node corvid-1=a.corvid.example:7400@use1-az1 --node corvid-2=b.corvid.example:7400@use1-az2 \\\n    --node corvid-3=c.corvid.example:7400@use1-az4",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			region.Name = cmp.Or(region.Name, region.ID)
@@ -234,6 +235,7 @@ func initTestPoolCommand() *cobra.Command {
 		Long: `Lay out a whole pool for benchmarks and trials. Every provider's keys are made
 here, so it is not for real rivals. Nodes go to the hosts in order and in equal
 shares. Each line of output is a host and the folder of a node to run there.
+Where a provider has three nodes or more, every provider's nth node is in zone-n.
 DIR/pool.json tells clients and 'airpact bench' about the pool.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, hosts []string) error {

@@ -167,7 +167,7 @@ func (o *operator) showProviders(verdict health.Pool) {
 	if len(verdict.Providers) == 0 {
 		return
 	}
-	rows, agreeing := [][]string{{"PROVIDER", "SEAT", "BEHIND", "CHECKPOINT"}}, 0
+	rows, agreeing := [][]string{{"PROVIDER", "SEAT", "ZONE", "BEHIND", "CHECKPOINT"}}, 0
 	for _, p := range verdict.Providers {
 		behind := "-"
 		if p.Behind != nil {
@@ -179,7 +179,7 @@ func (o *operator) showProviders(verdict health.Pool) {
 		if p.State == health.Agrees {
 			agreeing++
 		}
-		rows = append(rows, []string{p.ID, cmp.Or(p.Seat, "(vacant)"), behind, p.State})
+		rows = append(rows, []string{p.ID, cmp.Or(p.Seat, "(vacant)"), cmp.Or(p.Zone, "-"), behind, p.State})
 	}
 	o.sayf("")
 	o.table(rows)
@@ -190,6 +190,8 @@ func (o *operator) showProviders(verdict health.Pool) {
 	case client.Majority:
 		o.sayf("New clearances have ONLY A MAJORITY: too few providers are voting to certify them, or a seat waits for a node of its provider.")
 	}
+	o.showRemedies(verdict)
+	o.showSpread(verdict)
 	if len(verdict.Slow) > 0 {
 		o.sayf("These providers have SLOW disks or links, or have just stalled: %s.", strings.Join(verdict.Slow, ", "))
 	}
@@ -200,5 +202,23 @@ func (o *operator) showProviders(verdict health.Pool) {
 		o.sayf("All %d providers agree on the index: entry %d, hash %.16s, %.1f s ago.", agreeing, c.Index, c.Hash, c.AgeS)
 	default:
 		o.sayf("%d of %d providers agree on the index. The last checkpoint is entry %d, hash %.16s, %.1f s ago.", agreeing, len(verdict.Providers), c.Index, c.Hash, c.AgeS)
+	}
+}
+
+func (o *operator) showRemedies(verdict health.Pool) {
+	for _, p := range verdict.Providers {
+		if p.Remedy != "" {
+			o.sayf("The seat of %s waits for a silent node. Start that node, or have %[1]s run this, with its own folder:", p.ID)
+			o.sayf("  %s", p.Remedy)
+		}
+	}
+}
+
+func (o *operator) showSpread(verdict health.Pool) {
+	switch {
+	case verdict.Spread:
+		o.sayf("The seats are spread: the pool outlasts the loss of any one zone.")
+	case verdict.Unspread != "":
+		o.sayf("The seats are NOT SPREAD: %s.", verdict.Unspread)
 	}
 }

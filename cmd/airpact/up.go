@@ -40,6 +40,7 @@ func (f *poolFlags) resolve() (_ pool.Options, err error) {
 		return f.options, errors.New("--nodes must be at least 1")
 	}
 	f.options.SetNodes(f.nodes)
+	f.options.Zones = pool.ZonesInOrder
 	if f.regionsFile != "" {
 		f.options.Regions, err = pool.ReadRegions(f.regionsFile)
 	}
@@ -93,6 +94,7 @@ func upCommand() *cobra.Command {
 		Short: "Run a local pool, each node a process of its own",
 		Long: `Run a pool on loopback until interrupted. A folder that holds a pool resumes it.
 Once the pool takes writes, DIR/pool.json lists its nodes and credentials.
+With three nodes or more, each provider's nth node is in zone-n.
 A node that dies is not restarted; 'airpact node --dir' starts it again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

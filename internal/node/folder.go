@@ -56,6 +56,9 @@ type Config struct {
 	// node's folder. Without them ListenAPI must be on loopback.
 	TLSCert string `json:"tls_cert,omitempty"`
 	TLSKey  string `json:"tls_key,omitempty"`
+	// Zone names the machines that may all fail with this one, by an id that means the same to every
+	// provider. The pool spreads its seats over zones. See journal/zones.md.
+	Zone string `json:"zone,omitempty"`
 	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
 	// RetentionDays is how long closed flights' records are kept; by default 30.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/provider/timeline"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -53,11 +55,16 @@ func (n *node) identify() (err error) {
 	if blamed := n.options.Blame; blamed != "" && n.charters.Present.Provider(blamed) == nil {
 		return fmt.Errorf("--blame: the charter lists no provider %q", blamed)
 	}
+	if err := ledger.CheckZone(n.zone()); err != nil {
+		return err
+	}
 	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
 		return err
 	}
 	return durable.MkdirAll(n.path(DataDir), 0o700)
 }
+
+func (n *node) zone() string { return cmp.Or(n.options.Zone, n.config.Zone) }
 
 func (n *node) openMesh() error {
 	given, err := n.readSuccession()
@@ -139,7 +146,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
+		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame, Zone: n.zone(),
 		ChangesRoster: index.Recharters, Removes: n.index.Removes, Unlists: n.index.Unlists, Rekeys: n.index.Rekeys, ForfeitedAt: n.removal.get().ForfeitedAt,
 	})
 	log.Replica = n.indexLog

@@ -46,6 +46,8 @@ var errNewKey = errors.New("the charter lists a new key for this node")
 type Options struct {
 	Dir    string
 	Logger *slog.Logger
+	// Zone, if set, stands in for the one in node.json.
+	Zone string
 	// TrustDisk, AcceptLoss and Blame are an administrator's decisions. Each ends a wait that has
 	// no end otherwise, so there is no gain to measure. Each is off because, if it is wrong, it
 	// loses acknowledged reservations. Set one for a single start, when docs/runbooks/recovery.md or

@@ -105,6 +105,8 @@ type Config struct {
 	// Blame names a party that an administrator holds to have forked the log. It is then
 	// barred from leading, as if the fork had been proved.
 	Blame string
+	// Zone names the machines that may all fail with this one, or is empty. Rivals spread their seats over zones.
+	Zone string
 	// Saved is the newest roster that is stored outside Dir, and so the one that this
 	// node's next start will know even if Dir is lost.
 	Saved *Roster

@@ -46,6 +46,8 @@ type Options struct {
 	// Hosts are the machines that the nodes go to, in order and in equal shares;
 	// by default loopback.
 	Hosts []string
+	// Zones says how the nodes are put in zones; by default they name none.
+	Zones Zoning
 	// TLS has nodes on loopback serve HTTPS too.
 	TLS bool
 	// PlainOverlap is the charter's setting for the standard's API.
@@ -184,7 +186,7 @@ func (o *Options) places() (byProvider [][]Place, _ error) {
 		}
 		for n := range count {
 			host := hosts[len(places)*len(hosts)/total]
-			places = append(places, Place{Name: fmt.Sprintf("%s-%d", id, n+1), Host: host, APIPort: port + onHost[host], alwaysTLS: o.TLS})
+			places = append(places, Place{Name: fmt.Sprintf("%s-%d", id, n+1), Host: host, APIPort: port + onHost[host], Zone: o.Zones.of(p, n, counts), alwaysTLS: o.TLS})
 			onHost[host]++
 		}
 		byProvider = append(byProvider, places[len(places)-count:])

@@ -15,6 +15,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -27,7 +28,9 @@ type Place struct {
 	// TLSCert and TLSKey are the paths, on that host, of the API's certificate.
 	// Without them, a node off loopback gets a generated one.
 	TLSCert, TLSKey string
-	alwaysTLS       bool
+	// Zone is the physical id of the host's zone, or empty.
+	Zone      string
+	alwaysTLS bool
 }
 
 func (p Place) needsTLS() bool { return p.alwaysTLS || !node.IsLoopback(p.Host) }
@@ -39,7 +42,7 @@ func (p Place) check() error {
 	if min(p.APIPort, p.PeerPort) < 1 || max(p.APIPort, p.PeerPort) > 65535 || p.APIPort == p.PeerPort {
 		return fmt.Errorf("%s needs two different ports from 1 to 65535, not %d and %d", p.Name, p.APIPort, p.PeerPort)
 	}
-	return nil
+	return ledger.CheckZone(p.Zone)
 }
 
 func (p Place) listing(key ed25519.PublicKey) charter.Node {
@@ -54,7 +57,7 @@ func (p Place) listing(key ed25519.PublicKey) charter.Node {
 func (p Place) configure(dir string, config *node.Config) (known client.PoolNode, err error) {
 	known = client.PoolNode{Name: p.Name, URL: p.listing(nil).URL}
 	listenHost := ""
-	config.TLSCert, config.TLSKey = p.TLSCert, p.TLSKey
+	config.TLSCert, config.TLSKey, config.Zone = p.TLSCert, p.TLSKey, p.Zone
 	if node.IsLoopback(p.Host) {
 		listenHost = p.Host
 	}
@@ -132,6 +135,9 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 		// The folder will be copied over the node's own. One with no key leaves the node its key.
 		if _, err := node.ListedKey(filepath.Join(m.NodeDir(place.Name), node.KeyFile), u.Nodes[at].Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("renew this copy of the node's folder: %w", err)
+		}
+		if place.Zone == "" && config.Zone != "" { // Its old name could be false at the new place.
+			return fmt.Errorf("%s is in zone %s: say which zone it moves to, as in %s=HOST:PORT@%s", place.Name, config.Zone, place.Name, config.Zone)
 		}
 		generated := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == place.Name && n.Certificate != "" })
 		if place.TLSCert == "" && !generated {

@@ -26,7 +26,8 @@ func (c *Core) Status() Status {
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
-	s.Returning = c.returning()
+	s.Returning, s.Awaits = c.returning(), c.commits.awaitedSibling()
+	c.describeZones(&s)
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Outdated, s.ForfeitedAt = c.outdated, c.commits.standingForfeit()
 	s.Holder = c.Witnessed && c.holders.named()
@@ -57,7 +58,7 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 	}
 	k, signers := c.catchUp.checkpoint, c.catchUp.recentSigners()
 	for _, seat := range seats {
-		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Votes: c.counts(), Commit: c.commit}
+		row := Peer{Party: seat.Party, Node: seat.Node, Zone: c.zoneOf(seat.Node), Heard: true, Votes: c.counts(), Commit: c.commit}
 		if seat.Node != c.Notary.Node {
 			p := c.peers.byName[seat.Node]
 			row.Heard, row.Commit = p != nil && c.alive(p), 0

@@ -59,6 +59,11 @@ type Status struct {
 	Waiting     string        // what it is waiting for, if it is not ready or its seat cannot vote
 	Peers       []Peer        // one for each seat
 	Outgoing    []Peer        // the seats from before a move, which decide too until it ends
+	// Zone is this node's. Spreading says that it holds a seat, and means to hand that to a sibling in an emptier zone.
+	Zone      string
+	Spreading bool
+	// Awaits names a silent sibling that must be started or retired before this seat helps to certify, or is empty.
+	Awaits string
 	// Certifiers had the last seats that were certified, and so must certify a removal.
 	Certifiers []string
 	// Silent names the nodes not heard of late. A seat hears from every node that runs.
@@ -96,6 +101,7 @@ func (s Status) Holders(voting bool) (sets []map[string]string) {
 type Peer struct {
 	Party  string
 	Node   string
+	Zone   string // as its node last named it, or empty
 	Heard  bool   // directly, within the election timeout
 	Votes  bool   // it is heard, and its disk is proved
 	Commit uint64 // as last heard
@@ -136,4 +142,5 @@ const (
 	AlarmHistory     = "history"      // this node's data, or a peer's, is from another history of the log
 	AlarmRelease     = "release"      // a peer runs a release that cannot work with this one
 	AlarmDisk        = "disk"         // the disk is damaged or cannot be written
+	AlarmZones       = "zones"        // the loss of one zone could stop the pool
 )

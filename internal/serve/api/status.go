@@ -26,7 +26,7 @@ func (s *Server) Status() client.Status {
 	}
 	starting := log.Returning || s.provider.Proposer().Starting()
 	return client.Status{
-		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
+		Node: s.config.Node, Provider: s.provider.ID(), Zone: log.Zone, Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
 		Ready: index.Ready && book.Ready && !starting && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
 		Assurance: assurance, PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
 	}
@@ -44,11 +44,11 @@ func (s *Server) FullStatus() client.Status {
 func logStatus(s replica.Status) client.LogStatus {
 	status := client.LogStatus{
 		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
-		Certified: s.Certified, Overdue: s.Overdue, Slow: s.Slow, Holder: s.Holder,
+		Certified: s.Certified, Overdue: s.Overdue, Slow: s.Slow, Holder: s.Holder, Awaits: s.Awaits, Spreading: s.Spreading,
 	}
 	for _, peer := range s.Peers {
 		status.Peers = append(status.Peers, client.Peer{
-			Party: peer.Party, Node: peer.Node, Heard: peer.Heard, Commit: peer.Commit, Agrees: peer.Agrees,
+			Party: peer.Party, Node: peer.Node, Zone: peer.Zone, Heard: peer.Heard, Commit: peer.Commit, Agrees: peer.Agrees,
 			RoundTripMS: milliseconds(peer.RoundTrip), SyncMS: milliseconds(peer.Sync),
 		})
 	}

@@ -4,6 +4,7 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/airpact/airpact/client"
@@ -29,10 +30,13 @@ const (
 type Provider struct {
 	ID    string `json:"id"`
 	Seat  string `json:"seat"`
+	Zone  string `json:"zone,omitempty"`
 	Leads bool   `json:"leads"`
 	State string `json:"state"`
 	// Behind counts committed entries that its seat lacks. It is nil if no node hears the seat directly.
 	Behind *uint64 `json:"behind"`
+	// Remedy is the command with which the provider lets its seat help to certify again, if one is needed.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // Pool is the verdict on all providers.
@@ -43,6 +47,9 @@ type Pool struct {
 	Assurance string `json:"assurance"`
 	// Slow names the providers whose disks or links any of the nodes finds slow.
 	Slow []string `json:"slow,omitempty"`
+	// Spread is whether the pool outlasts the loss of any one zone. If not, Unspread says why, unless no seat names a zone.
+	Spread   bool   `json:"spread"`
+	Unspread string `json:"unspread,omitempty"`
 	// Checkpoint is the newest that any of the nodes matches, or nil.
 	Checkpoint *client.Checkpoint `json:"checkpoint"`
 	Providers  []Provider         `json:"providers"`
@@ -64,14 +71,17 @@ func Judge(nodes ...client.Status) Pool {
 		}
 	}
 	pool.Agreed = len(latest.Index.Peers) > 0
+	var zones []string
 	for _, seat := range latest.Index.Peers {
 		p := Provider{ID: seat.Party, Seat: seat.Node, Leads: seat.Node != "" && seat.Node == latest.Leader}
 		p.judge(nodes)
+		zones = append(zones, p.Zone)
 		if slices.ContainsFunc(nodes, func(n client.Status) bool { return slices.Contains(n.Index.Slow, p.ID) }) {
 			pool.Slow = append(pool.Slow, p.ID)
 		}
 		pool.Providers, pool.Agreed = append(pool.Providers, p), pool.Agreed && p.State == Agrees
 	}
+	pool.Spread, pool.Unspread = core.Spread(zones)
 	return pool
 }
 
@@ -82,12 +92,18 @@ func (p *Provider) judge(nodes []client.Status) {
 			if peer.Party != p.ID {
 				continue
 			}
+			if peer.Node == p.Seat && (peer.Heard || p.Zone == "") {
+				p.Zone = peer.Zone
+			}
 			signed = signed || peer.Agrees && n.Index.Checkpoint != nil && n.Index.Checkpoint.AgeS < freshS
 			if behind := n.Index.Commit - min(peer.Commit, n.Index.Commit); peer.Heard && (p.Behind == nil || behind > *p.Behind) {
 				p.Behind = &behind
 			}
 		}
 		own := n.Provider == p.ID
+		if own && n.Index.Awaits != "" {
+			p.Remedy = fmt.Sprintf("airpact charter retire-node --dir %s %s", p.ID, n.Index.Awaits)
+		}
 		for _, alarm := range n.Index.Alarms {
 			accused = accused || (alarm.Kind == core.AlarmConflict || alarm.Kind == core.AlarmFork) && alarm.Party == p.ID || alarm.Kind == core.AlarmDiverged && own
 			split = split || alarm.Kind == core.AlarmHistory && alarm.Party == "" && own && !n.Index.Ready

@@ -81,3 +81,28 @@ func TestAProviderIsSlowIfAnyNodeFindsItSo(t *testing.T) {
 	a.Index.Slow, b.Index.Slow = []string{"c"}, []string{"b", "c"}
 	require.Equal(t, []string{"b", "c"}, Judge(a, b).Slow)
 }
+
+func TestTheSpreadOfSeats(t *testing.T) {
+	for zones, want := range map[[3]string]string{
+		{"x", "y", "z"}: "",
+		{"x", "y", "x"}: "2 of the 3 seats are in x, so the loss of that zone would stop the pool",
+		{"x", "y", ""}:  "no zone is known for 1 of the 3 seats, so the loss of one zone might stop the pool",
+		{"", "", ""}:    "",
+	} {
+		a, mirror := account("a"), account("b") // The mirror has yet to be told of any zone.
+		for i, zone := range zones {
+			a.Index.Peers[i].Zone, mirror.Index.Peers[i].Heard = zone, false
+		}
+		pool := Judge(a, mirror)
+		require.Equal(t, want, pool.Unspread)
+		require.Equal(t, zones == [3]string{"x", "y", "z"}, pool.Spread)
+	}
+}
+
+func TestASeatThatAwaitsASiblingHasARemedy(t *testing.T) {
+	b := account("b")
+	b.Index.Awaits = "b-2"
+	pool := Judge(account("a"), b)
+	require.Empty(t, pool.Providers[0].Remedy)
+	require.Equal(t, "airpact charter retire-node --dir b b-2", pool.Providers[1].Remedy)
+}

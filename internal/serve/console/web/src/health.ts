@@ -41,10 +41,10 @@ function announceHealth({ status, pool: { agreed, assurance, providers } }: Heal
   announce(tone, [summary, ...cautions].join(" · "), (ownLost && !status.ready ? [ownLost, ...alerts] : alerts).join(" "));
 }
 
-function showProviders({ pool: { providers, checkpoint, assurance }, status }: Health): void {
+function showProviders({ pool: { providers, checkpoint, assurance, spread, unspread }, status }: Health): void {
   const rows = providers.map((p) =>
     make("tr", troubleOf(p.id) ? "down" : "",
-      make("td", "", providerLabel(p.id), make("small", "", p.seat, p.leads && make("b", "good", " · leads"))),
+      make("td", "", providerLabel(p.id), make("small", "", p.seat, p.zone !== undefined && ` · ${p.zone}`, p.leads && make("b", "good", " · leads"))),
       make("td", "", p.behind === null ? "–" : count(p.behind)),
       make("td", "", make("span", `badge ${tones[stateOf(p.id) ?? p.state]}`, stateOf(p.id))),
     ),
@@ -59,6 +59,9 @@ function showProviders({ pool: { providers, checkpoint, assurance }, status }: H
     make("p", "quiet", checkpoint ? `Last checkpoint: entry ${count(checkpoint.index)}, hash ${checkpoint.hash.slice(0, 8)}, ${Math.round(checkpoint.age_s)} s ago.` : "There is no checkpoint yet."),
     assurance === "certified" && make("p", "quiet", "New clearances are certified."),
     assurance === "majority" && make("p", "warn", `New clearances have only a majority. ${count(status.index.commit - status.index.certified)} entries wait to be certified.`),
+    ...providers.filter((p) => p.remedy).map((p) => make("p", "warn", "Your seat waits for a silent node. Start that node, or have your administrator run ", make("code", "", p.remedy))),
+    spread && make("p", "quiet", "The seats are spread: the pool outlasts the loss of any one zone."),
+    unspread !== undefined && make("p", "warn", `The seats are not spread: ${unspread}.`),
     !status.index.voter && make("p", "quiet", "This node is a mirror, so it cannot see how far behind most seats are."),
   );
 }

@@ -105,6 +105,8 @@ export interface LogStatus {
 export interface Standing {
   id: string;
   seat: string;
+  zone?: string;
+  remedy?: string;
   leads: boolean;
   state: "agrees" | "lagging" | "silent" | "disagrees";
   behind: number | null;
@@ -118,7 +120,7 @@ export interface Upgrade {
 
 export interface Health {
   status: { node: string; provider: string; ready: boolean; version: string; index: LogStatus; book: LogStatus; upgrade?: Upgrade };
-  pool: { agreed: boolean; assurance: string; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
+  pool: { agreed: boolean; assurance: string; spread: boolean; unspread?: string; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
   now_ms: number;
 }
 

@@ -1,0 +1,73 @@
+package pool
+
+// This file puts a trial pool's nodes in zones, and waits for its seats to spread over them.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
+
+// Zoning says how Create puts nodes in zones. There are as many as the largest provider has
+// nodes. If that is fewer than three, no spread would outlast a zone, and no node names one.
+type Zoning int
+
+const (
+	// NoZones has no node name a zone.
+	NoZones Zoning = iota
+	// ZonesInOrder puts each provider's nth node in zone n. All first seats are then in one zone, and the pool spreads them.
+	ZonesInOrder
+	// ZonesStaggered has each provider begin one zone further on, so that the first seats are spread and at rest.
+	ZonesStaggered
+)
+
+// of returns the zone of a provider's node, given every provider's number of nodes.
+func (z Zoning) of(provider, node int, counts []int) string {
+	const fewest = 3
+	zones := slices.Max(counts)
+	if z == NoZones || zones < fewest {
+		return ""
+	}
+	if z == ZonesStaggered {
+		node += provider
+	}
+	return "zone-" + strconv.Itoa(node%zones+1)
+}
+
+// Zone is the one that the node's settings name, or "".
+func (n *Node) Zone() string { return n.config.Zone }
+
+// AwaitRest waits until no seat means to move to an emptier zone. It reports false if one
+// still does after the longest that placement waits. A node that does not answer is left out.
+func AwaitRest(ctx context.Context, providers []client.PoolProvider) bool {
+	ctx, cancel := context.WithTimeout(ctx, 80*time.Second)
+	defer cancel()
+	spreading := func(p client.PoolProvider) bool { return isSpreading(ctx, p) }
+	for slices.ContainsFunc(providers, spreading) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func isSpreading(ctx context.Context, p client.PoolProvider) bool {
+	c, err := client.New(client.Config{URLs: p.URLs(), TLS: p.TLS(), NoRetry: true})
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	for i := range p.Nodes {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		status, err := c.At(i).Status(ctx)
+		cancel()
+		if err == nil && status.Index.Spreading {
+			return true
+		}
+	}
+	return false
+}

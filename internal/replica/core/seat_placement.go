@@ -1,0 +1,164 @@
+package core
+
+// This file spreads the seats over zones, so that the loss of one zone leaves a majority.
+//
+// Every node names its zone in its statuses. A seat in a crowded zone offers its place to one sibling, its heir.
+// The heir claims the seat, and the leader takes the claim although the holder is well. From there it is an
+// ordinary move (seat.go), so a false name can cost the pool time, and never a right answer.
+//
+//   - A seat offers only while the pool is whole, since a move needs more seats than a clearance does.
+//   - The heir's zone holds at least two seats fewer. So each move evens the spread, and moves come to an end.
+//   - An offer names the seats that it was made for. Any other move voids it, and no provider waits for a turn.
+//   - A node that has just started, or that has given the seat back for slowness, is no heir.
+//
+// model/zones checks the rules, and shows that each is needed. describe_zones.go tells people of the spread.
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+const (
+	// unevenFor is how long a sibling's zone must have been emptier, so that a restart can finish first.
+	unevenFor = 3 * time.Second
+	// heirReadyFor is how long an heir must have been ready.
+	heirReadyFor = 10 * time.Second
+	// slowHeirWaits is how long a node is no heir after it has offered the seat for slowness (seat_late.go).
+	slowHeirWaits = time.Hour
+	// placeEvery is the least gap between one provider's offered moves.
+	placeEvery = time.Minute
+)
+
+type placement struct {
+	heir    string // to whom this seat offers its place, or ""
+	heirAt  uint64 // the Seats.At for which it does
+	named   string // the heir that this party's seat last named, until that seat moves
+	movedAt time.Duration
+	// evenAt is when no sibling's zone was last emptier, and unreadyAt when this node was last not ready.
+	evenAt, unreadyAt time.Duration
+	committed         uint64 // at the last beat
+}
+
+// zoneOf returns the zone that a node last named, or "".
+func (c *Core) zoneOf(node string) string {
+	if node == c.Notary.Node {
+		return c.Zone
+	}
+	if p := c.peers.byName[node]; p != nil {
+		return p.zone
+	}
+	return ""
+}
+
+func (c *Core) seatsIn(zone string) (count int) {
+	for _, seat := range c.view.Seats.Current {
+		if c.zoneOf(seat.Node) == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// emptiestSibling returns, of the live siblings that pass a test, the one whose zone
+// holds the fewest seats. It returns nil unless that is two fewer than this seat's.
+func (st *seating) emptiestSibling(passes func(*peer) bool) (emptiest *peer) {
+	if st.Zone == "" || !st.counts() || !st.witnessesMoves() { // Of two seats, the loss of either stops the pool.
+		return nil
+	}
+	fewest := st.seatsIn(st.Zone) - 1
+	for _, p := range st.peers.list {
+		if p.party != st.peers.party || p.zone == "" || !st.alive(p) {
+			continue
+		}
+		if count := st.seatsIn(p.zone); count < fewest && passes(p) {
+			emptiest, fewest = p, count
+		}
+	}
+	return emptiest
+}
+
+// hearsEverySeat reports whether each seat votes, is heard, and means to stay.
+func (st *seating) hearsEverySeat() bool {
+	stays := func(p *peer) uint64 { return one(st.alive(p) && !p.status.Leaving) }
+	return st.quorum(func(n int) int { return n }, one(!st.leaving), stays) == 1
+}
+
+// mayOffer reports whether this seat could offer its place now, if it had an heir.
+func (st *seating) mayOffer() bool {
+	pl := &st.placement
+	switch {
+	case st.leading() || !st.election.leaderAlive():
+		return false
+	case st.seatsMoving() || !st.hearsEverySeat():
+		return false
+	case st.certified < max(pl.committed, st.view.Seats.At):
+		return false
+	}
+	return st.now-pl.evenAt >= unevenFor && st.now-pl.movedAt >= placeEvery
+}
+
+// mayInherit reports whether this mirror is fit to be an heir.
+func (st *seating) mayInherit() bool {
+	if st.Zone == "" || st.member != 0 || st.leaving {
+		return false
+	}
+	return st.now-st.placement.unreadyAt >= heirReadyFor && st.now-st.lateness.offeredAt >= slowHeirWaits
+}
+
+func (st *seating) beatPlacement() {
+	pl := &st.placement
+	if !st.reads.available() || pl.unreadyAt == 0 {
+		pl.unreadyAt = st.now
+	}
+	if st.emptiestSibling(func(*peer) bool { return true }) == nil {
+		pl.evenAt = st.now
+	}
+	was := pl.heir
+	pl.heir, pl.heirAt = "", 0
+	if heir := st.emptiestSibling(func(p *peer) bool { return p.status.GetMayInherit() }); heir != nil && st.mayOffer() {
+		pl.heir, pl.heirAt, pl.named = heir.name, st.view.Seats.At, heir.name
+	}
+	if pl.heir != was && pl.heir != "" {
+		st.Logger.Info("offering the seat to a sibling in an emptier zone", "heir", pl.heir, "zone", st.zoneOf(pl.heir))
+	}
+	pl.committed = st.commit
+}
+
+// noteMove starts this party's minute, if its seat has gone to the heir that was named.
+func (st *seating) noteMove() {
+	pl, seat := &st.placement, st.view.Seats.OfParty(st.peers.party)
+	if !st.view.Seats.Incoming(seat) {
+		return
+	}
+	if pl.named != "" && seat.Node == pl.named {
+		pl.movedAt = st.now
+	}
+	pl.named = ""
+}
+
+// offers reports whether a seat's holder offers its place to a node, under the present seats.
+func (st *seating) offers(holder *peer, heir string) bool {
+	return holder != nil && st.alive(holder) && holder.status.GetHeir() == heir && holder.status.HeirAt == st.view.Seats.At
+}
+
+// inherits reports whether this node should claim a seat whose holder is well.
+func (st *seating) inherits(holder *peer) bool {
+	return st.offers(holder, st.Notary.Node) && st.mayInherit() && st.mayClaim()
+}
+
+func (st *seating) describePlacement(p *peer, s *wire.Status) {
+	s.Zone, s.Heir, s.HeirAt = st.Zone, st.placement.heir, st.placement.heirAt
+	s.MayInherit = p.party == st.peers.party && st.mayInherit()
+}
+
+// notePlacement takes a peer's status. A name that no honest node could have counts as none.
+func (st *seating) notePlacement(p *peer) {
+	if p.status.Zone != p.zone {
+		p.zone = ledger.ZoneOrNone(p.status.Zone)
+	}
+	if p.party == st.peers.party && p.status.Heir != "" && p.status.HeirAt == st.view.Seats.At {
+		st.placement.named = p.status.Heir
+	}
+}
