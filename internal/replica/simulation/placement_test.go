@@ -287,7 +287,7 @@ func TestTheAlarmRisesAfterAnUnsafeMinuteAndEndsWithItsCause(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	for want, zones := range map[string][]string{
-		"3 of the 5 seats are in x":         {"xxx", "xxx", "xxx", "yyy", "zzz"},
+		"3 of the 5 seats are in x":             {"xxx", "xxx", "xxx", "yyy", "zzz"},
 		"no zone is known for 1 of the 5 seats": {"xxx", "xxx", "---", "yyy", "zzz"},
 	} {
 		t.Run(fmt.Sprint(zones), func(t *testing.T) {

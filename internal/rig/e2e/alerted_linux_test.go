@@ -152,6 +152,18 @@ func TestAlertOfABareMajority(t *testing.T) {
 	w.require(wait, "AirpactNotCertified")
 }
 
+func TestAlertOfSeatsInOneZone(t *testing.T) {
+	effort.NeedsFull(t)
+	p := newWatched(t, 3, 1)
+	for _, n := range p.Nodes {
+		n.Args = []string{"--zone", "use1-az1"}
+	}
+	require.NoError(t, p.Start(patient(t)))
+	time.Sleep(time.Minute) // The alarm gives placement that long.
+	watcher{t, p.Nodes[0]}.require(wait, "AirpactZones")
+	require.Contains(t, airpact(t, "status", "--dir", p.Dir), "NOT SPREAD: 3 of the 3 seats are in use1-az1")
+}
+
 func TestAlertOfABookThatLags(t *testing.T) {
 	effort.NeedsFull(t)
 	p := newWatched(t, 1, 3)
