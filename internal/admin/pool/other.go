@@ -10,7 +10,8 @@ import (
 )
 
 // CreateBy has another build lay out a local pool, in that build's formats, and returns a pool whose
-// nodes run it. Of o it uses Dir, Port, the numbers of nodes and RoundTrip. flags are more flags of 'airpact init test-pool'.
+// nodes run it. Of o it uses Dir, Port, the numbers of nodes, RoundTrip and, if that build knows of them, Zones.
+// flags are more flags of 'airpact init test-pool'.
 func CreateBy(ctx context.Context, binary string, o Options, flags ...string) (*Pool, error) {
 	counts, total, err := o.NodeCounts()
 	if err != nil {
@@ -36,5 +37,5 @@ func CreateBy(ctx context.Context, binary string, o Options, flags ...string) (*
 		return nil, err
 	}
 	p.Binary = binary
-	return p, nil
+	return p, p.rezone(o.Zones, counts)
 }

@@ -37,6 +37,22 @@ func (z Zoning) of(provider, node int, counts []int) string {
 	return "zone-" + strconv.Itoa(node%zones+1)
 }
 
+// rezone changes the zones that another build has given. It names none where that build did not, and so would refuse to read one.
+func (p *Pool) rezone(z Zoning, counts []int) error {
+	for i, m := range p.members {
+		for j, n := range p.NodesOf(m.ID) {
+			if n.config.Zone == "" {
+				continue
+			}
+			n.config.Zone = z.of(i, j, counts)
+			if err := n.config.Write(n.Dir); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Zone is the one that the node's settings name, or "".
 func (n *Node) Zone() string { return n.config.Zone }
 
