@@ -17,11 +17,13 @@ type Pool struct {
 
 // PoolProvider is one provider of a local pool.
 type PoolProvider struct {
-	ID          string          `json:"id"`
-	Name        string          `json:"name"`
-	Region      []LngLat        `json:"region"`
-	Credentials PoolCredentials `json:"credentials"`
-	Nodes       []PoolNode      `json:"nodes"`
+	ID     string   `json:"id"`
+	Name   string   `json:"name"`
+	Region []LngLat `json:"region"`
+	// MorePolygons are the region's outlines after its first.
+	MorePolygons [][]LngLat      `json:"more_polygons,omitempty"`
+	Credentials  PoolCredentials `json:"credentials"`
+	Nodes        []PoolNode      `json:"nodes"`
 	// CA is the PEM of a private authority that signs its nodes' certificates, if it has one.
 	CA string `json:"ca,omitempty"`
 }

@@ -93,7 +93,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [alternatives](alternatives.md) | Several plans in one request; giving sky back | In force |
 | [the-past-blocks-nobody](the-past-blocks-nobody.md) | Only a plan's future can refuse, delay or flag it | In force |
 | [what-a-grant-covers](what-a-grant-covers.md) | What a pass, an admission or an end secret belongs to | In force |
-| [regions-of-many-polygons](regions-of-many-polygons.md) | Regions of many polygons, and whose a shared place is | Set aside |
+| [regions-of-many-polygons](regions-of-many-polygons.md) | Regions of many polygons, and whose a shared place is | In force |
 | [mirror-hints](mirror-hints.md) | Seats told their mirrors the verdicts, to save searches | Lost: the hints were removed |
 
 ## Time

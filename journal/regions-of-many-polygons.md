@@ -1,7 +1,5 @@
 # Regions of many polygons
 
-> Not in force. This was built in 0e65078e, which was [set aside](work-set-aside.md), and is yet to be carried over.
-
 ## The problem
 
 A region was one polygon, so a provider with two cities was refused. In a nation, several providers also serve each city. Overlaps were allowed but unfair: the first in the charter had custody of everybody's flights, and any of them could close the city to the others.
@@ -17,7 +15,7 @@ A region was one polygon, so a provider with two cities was refused. In a nation
 
 Terms need the ground that is in one region and in no earlier one. An exact difference of polygons was not built. A volume is excused only if it lies wholly in one earlier polygon, which errs towards closed, and changes nothing for regions that tile.
 
-Legs kept a flight in its region until it had left that region. With overlaps it never entered an earlier one inside it. So a flight now also changes leg 500 m inside an earlier region. Logs before format 4 replay with neither rule.
+Legs kept a flight in its region until it had left that region. With overlaps it never entered an earlier one inside it. So a flight now also changes leg 500 m inside an earlier region. Both rules begin at pool version 6.
 
 ## The charter
 
@@ -34,6 +32,6 @@ Legs kept a flight in its region until it had left that region. With overlaps it
 
 While nobody has terms, a write looks at no region.
 
-## A handoff that an upgrade lost
+## The gate
 
-A flight was activated under 280435f, bound for a place that its own provider shares with an earlier one. After the upgrade its legs showed the handoff, but that had not come some seconds after its time, and was not shown as overdue. Each node had worked out the legs while it replayed the old log, and did so again only for a new charter. It now does so whenever the index's regions are replaced.
+The first version had no gate, and lost a handoff in an upgrade, since each node had worked out a flight's legs by the old rule and kept them. A gate is a new charter, and nodes work out legs again at each of those. An amendment with `more_polygons` cannot be decoded before the gate, as the last release could not decode it.

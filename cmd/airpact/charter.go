@@ -103,7 +103,7 @@ func printCharter(out io.Writer, c *charter.Charter) error {
 	fmt.Fprintf(out, "Pool %q, charter version %d, digest %s\nExpected round trip %v. An amendment needs %d of %d signatures.\n\n",
 		c.Pool, c.Version, digest(c), c.RoundTrip(), c.Majority(), len(c.Providers))
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PROVIDER\tNAME\tMAX PRIORITY\tKM²·H\tSTORED MiB\tHAZARDS\tWRITES/S\tNODES")
+	fmt.Fprintln(table, "PROVIDER\tNAME\tPOLYGONS\tMAX PRIORITY\tKM²·H\tSTORED MiB\tHAZARDS\tWRITES/S\tNODES")
 	for _, p := range c.Providers {
 		var names []string
 		for _, n := range p.Nodes {
@@ -113,8 +113,16 @@ func printCharter(out io.Writer, c *charter.Charter) error {
 			names = append(names, n.Name)
 		}
 		q := c.QuotasOf(&p)
-		fmt.Fprintf(table, "%s\t%q\t%d\t%d\t%d\t%d\t%d\t%s\n",
-			p.ID, p.Name, p.MaxPriority, q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond, strings.Join(names, " "))
+		fmt.Fprintf(table, "%s\t%q\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n",
+			p.ID, p.Name, len(p.Polygons()), p.MaxPriority, q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond, strings.Join(names, " "))
+	}
+	if c.GuardsAgainstRivals() {
+		fmt.Fprintf(table, "\nNo terms refuse priority %d or above.\n\n", c.Emergency())
+		fmt.Fprintln(table, "PROVIDER\tPADS\tOUTRANKING KM²\tOUTRANKING MINUTES\tOUTRANKED FLIGHTS")
+		for _, p := range c.Providers {
+			q := c.RivalQuotasOf(&p)
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", p.ID, q.Pads, q.OutrankingKm2, q.OutrankingMinutes, q.OutrankedFlights)
+		}
 	}
 	for _, a := range c.Authorities {
 		fmt.Fprintf(table, "\nAuthority %s (%q) publishes through %s.\n", a.ID, a.Name, a.Provider)

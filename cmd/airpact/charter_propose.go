@@ -29,7 +29,8 @@ var charterEdits = []struct {
 	{"max-priority", "set the highest priority that a provider may use (`ID=N`)", editMaxPriority},
 	{"remove-authority", "remove an authority (`ID`)", editRemoveAuthority},
 	{"authority", "name an authority and the provider through which it publishes (`ID=PROVIDER[:NAME]`)", editAuthority},
-	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
+	{"quota", "set pads, outranking_km2, outranking_minutes, outranked_flights, held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
+	{"emergency-priority", "set the lowest priority that no terms refuse (`N`)", editEmergencyPriority},
 	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
 	{"certified-only", "forbid or allow answers that only a bare majority holds (`true` or false)", editCertifiedOnly},
 	{"pool-version", "pass the gate to the next pool version, and change nothing else (`N`)", editPoolVersion},
@@ -88,6 +89,13 @@ func editPoolVersion(c *charter.Charter, value string) error {
 	}
 	c.SetInForce(next)
 	return next.Check()
+}
+
+func editEmergencyPriority(c *charter.Charter, value string) (err error) {
+	if c.EmergencyPriority, err = strconv.Atoi(value); err != nil || c.EmergencyPriority < 1 {
+		return errors.New("it must be a whole number from 1 up")
+	}
+	return nil
 }
 
 func editCertifiedOnly(c *charter.Charter, value string) (err error) {
@@ -165,7 +173,7 @@ func editRegions(c *charter.Charter, path string) error {
 		if i < 0 {
 			return fmt.Errorf("no provider has the id %q or the name %q", region.ID, region.Name)
 		}
-		c.Providers[i].Region = region.Polygon
+		c.Providers[i].Region, c.Providers[i].MorePolygons = region.Polygon, region.MorePolygons
 	}
 	return nil
 }
@@ -228,9 +236,14 @@ func editQuota(c *charter.Charter, value string) error {
 	field := map[string]*int64{
 		"held_km2_hours": &quotas.HeldKm2Hours, "stored_mib": &quotas.StoredMiB,
 		"hazards": &quotas.Hazards, "writes_per_second": &quotas.WritesPerSecond,
+		"pads": &quotas.Pads, "outranked_flights": &quotas.OutrankedFlights,
+		"outranking_km2": &quotas.OutrankingKm2, "outranking_minutes": &quotas.OutrankingMinutes,
 	}[name]
 	if field == nil {
-		return errors.New("the quotas are held_km2_hours, stored_mib, hazards and writes_per_second")
+		return errors.New("the quotas are pads, outranking_km2, outranking_minutes, outranked_flights, held_km2_hours, stored_mib, hazards and writes_per_second")
+	}
+	if limit < 1 { // The charter would take 0 for the default.
+		return errors.New("quotas: each must be 1 or more")
 	}
 	*field = int64(limit)
 	return nil

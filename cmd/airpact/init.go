@@ -97,7 +97,7 @@ func initProviderCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			region.Name = cmp.Or(region.Name, region.ID)
 			if regionFile != "" {
-				region.Polygon, err = pool.ReadRegion(region.ID, regionFile)
+				region.Polygon, region.MorePolygons, err = pool.ReadRegion(region.ID, regionFile)
 				if err != nil {
 					return err
 				}
@@ -132,7 +132,7 @@ func initProviderCommand() *cobra.Command {
 	memberDirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&region.ID, "id", "", "the provider's id")
 	cmd.Flags().StringVar(&region.Name, "name", "", "its name for people (default: the id)")
-	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygon, or with every provider's (default: no region)")
+	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygons, or with every provider's (default: no region)")
 	cmd.Flags().StringArrayVar(&nodes, "node", nil, "a node, as "+placeSyntax+" (repeat for each)")
 	cmd.Flags().StringVar(&formerDir, "secret-from", "", "after a lost key: the provider's old folder, or an old node's, so that its flights and credentials come back")
 	where.register(cmd)

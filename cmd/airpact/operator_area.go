@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -111,36 +112,38 @@ func boxOf(sides []float64) ([]box, error) {
 	return []box{b}, nil
 }
 
-// poolBoxes returns one box round all the regions if that fits in one area, and otherwise one round each.
+// poolBoxes returns one box round all the regions if that fits in one area, and otherwise one round each group of polygons that lie together.
 func poolBoxes(ctx context.Context, c *client.Client) (each []box, _ error) {
 	var pact charter.Charter
 	if err := c.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"}, &pact); err != nil {
 		return nil, err
 	}
 	var all geo.Box
-	for _, p := range pact.Providers {
-		region := geo.Volume{CeilingM: 1, Start: geo.Always, End: geo.Forever}
-		for _, at := range p.Region {
-			region.Polygon = append(region.Polygon, geo.LngLat{Lng: at[0], Lat: at[1]})
-		}
-		if region.Polygon == nil {
-			continue
-		}
-		area, err := geo.NewArea(region)
+	var groups []geo.Box
+	for _, p := range pact.Outlines() {
+		area, err := geo.NewArea(geo.Volume{Polygon: p.Polygon, CeilingM: 1, Start: geo.Always, End: geo.Forever})
 		if err != nil {
 			return nil, fmt.Errorf("the region of %s: %w", p.ID, err)
 		}
 		around := area.Box(0).Grown(poolMarginM)
-		if each == nil {
+		if groups == nil {
 			all = around
 		}
-		all, each = all.Union(around), append(each, inDegrees(around))
+		all = all.Union(around)
+		if k := slices.IndexFunc(groups, around.Meets); k >= 0 {
+			groups[k] = groups[k].Union(around)
+		} else {
+			groups = append(groups, around)
+		}
 	}
-	if each == nil {
+	if groups == nil {
 		return nil, errors.New("the pool has no regions, so give --near or --bbox")
 	}
 	if whole := inDegrees(all).pieces(); len(whole) == 1 {
 		return whole, nil
+	}
+	for _, group := range groups {
+		each = append(each, inDegrees(group))
 	}
 	return each, nil
 }

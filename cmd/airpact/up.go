@@ -26,7 +26,7 @@ func (f *poolFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.options.Dir, "dir", pool.DefaultDir, "the pool's folder")
 	flags.IntVar(&f.options.Port, "port", 7400, "the first port; each node takes two (0 picks free ones, for a local pool)")
 	f.registerNodes(cmd)
-	flags.StringVar(&f.regionsFile, "regions", "", "a GeoJSON FeatureCollection with one named polygon for each provider (default: Larkmoor's five)")
+	flags.StringVar(&f.regionsFile, "regions", "", "a GeoJSON FeatureCollection with one named Polygon or MultiPolygon for each provider (default: Larkmoor's five)")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", pool.DefaultRoundTrip, "the expected round trip between providers, which timeouts follow")
 	flags.BoolVar(&f.options.PlainOverlap, "plain-overlap", false, "let ASTM F3548 references that declare no priority overlap each other, as the plain standard does")
 }

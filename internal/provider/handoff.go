@@ -50,7 +50,7 @@ func (t *tracker) attend(id index.ID) {
 		w = &watch{id: id, place: -1}
 	}
 	if records.IsAloft(e) && w.plan != e.Plan {
-		w.plan, w.legs = e.Plan, p.index.Regions().Legs(e.Plan)
+		w.plan, w.legs = e.Plan, p.index.Regions(e.Owner).Legs(e.Plan)
 	}
 	if !records.IsAloft(e) || !records.AnswersFor(p.id, e) && !slices.ContainsFunc(w.legs, func(leg geo.Leg) bool { return leg.Region == p.id }) {
 		if w.place >= 0 {

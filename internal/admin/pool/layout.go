@@ -219,7 +219,7 @@ func Open(dir string) (*Pool, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.Region = provider.Region
+		m.Region, m.MorePolygons = provider.Region, provider.MorePolygons
 		p.members = append(p.members, m)
 		for _, listed := range provider.Nodes {
 			n := &Node{Name: listed.Name, Provider: m.ID, Dir: m.NodeDir(listed.Name), URL: listed.URL, PeerAddr: listed.PeerAddr, pool: p, member: m}

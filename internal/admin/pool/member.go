@@ -24,9 +24,6 @@ const (
 	memberFile      = "provider.json"
 )
 
-// emergencyPriority is the highest priority that a new provider's card asks for.
-const emergencyPriority = 100
-
 // Member is a provider's own folder, from which it makes its nodes' folders and
 // governs the pool. It holds secrets, and never leaves the provider.
 type Member struct {
@@ -58,9 +55,9 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 		m.Secret = make([]byte, 32)
 		_, _ = rand.Read(m.Secret)
 	}
-	m.ID, m.Name, m.Region = region.ID, region.Name, region.Polygon
+	m.ID, m.Name, m.Region, m.MorePolygons = region.ID, region.Name, region.Polygon, region.MorePolygons
 	m.Credentials = client.PoolCredentials{Operator: rand.Text(), Emergency: rand.Text(), Provider: rand.Text()}
-	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MaxPriority: emergencyPriority}
+	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MorePolygons: m.MorePolygons, MaxPriority: charter.DefaultEmergencyPriority}
 	if card.Key, err = node.NewKey(filepath.Join(m.Dir, ProviderKeyFile)); err != nil {
 		return nil, err
 	}
@@ -211,7 +208,7 @@ func (m *Member) Join(charters node.Charters) error {
 			return err
 		}
 	}
-	m.Region, m.Joined = listed.Region, charters.First.Pool
+	m.Region, m.MorePolygons, m.Joined = listed.Region, listed.MorePolygons, charters.First.Pool
 	return errors.Join(charters.Write(m.Dir), m.Save())
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -21,8 +22,9 @@ import (
 
 // Region is a provider of a new pool, with the airspace in its custody.
 type Region struct {
-	ID, Name string
-	Polygon  []client.LngLat
+	ID, Name     string
+	Polygon      []client.LngLat
+	MorePolygons [][]client.LngLat
 }
 
 // Larkmoor returns the five regions of the made-up metro, about 120 km each
@@ -38,11 +40,11 @@ func Larkmoor() []Region {
 		inNE, inSW         = p{-96.74, 38.69}, p{-97.25, 38.31}
 	)
 	return []Region{
-		{"skyledger", "SkyLedger", []p{inN, inW, inSW, inS, inE, inNE}},
-		{"corvid", "Corvid Ops", []p{nw, west, inW, inN, north}},
-		{"halden", "Halden Air", []p{ne, north, inN, inNE, inE, east}},
-		{"tessel", "Tessel", []p{se, east, inE, inS, south}},
-		{"meridian", "Meridian Uplink", []p{sw, south, inS, inSW, inW, west}},
+		{ID: "skyledger", Name: "SkyLedger", Polygon: []p{inN, inW, inSW, inS, inE, inNE}},
+		{ID: "corvid", Name: "Corvid Ops", Polygon: []p{nw, west, inW, inN, north}},
+		{ID: "halden", Name: "Halden Air", Polygon: []p{ne, north, inN, inNE, inE, east}},
+		{ID: "tessel", Name: "Tessel", Polygon: []p{se, east, inE, inS, south}},
+		{ID: "meridian", Name: "Meridian Uplink", Polygon: []p{sw, south, inS, inSW, inW, west}},
 	}
 }
 
@@ -70,7 +72,7 @@ func Grid(count int) []Region {
 	return regions
 }
 
-// ReadRegions reads a GeoJSON FeatureCollection with one polygon for each
+// ReadRegions reads a GeoJSON FeatureCollection with one Polygon or MultiPolygon for each
 // provider. A provider's id is the feature's property "id", or else is made
 // from its property "name".
 func ReadRegions(path string) ([]Region, error) {
@@ -92,37 +94,36 @@ func ReadRegions(path string) ([]Region, error) {
 			return nil, fmt.Errorf("%s: features[%d] %w", path, i, err)
 		}
 		if first, taken := seen[regions[i].ID]; taken {
-			return nil, fmt.Errorf("%s: features[%d] and features[%d] are both provider %q: give each its own name", path, first, i, regions[i].ID)
+			return nil, fmt.Errorf("%s: features[%d] and features[%d] are both provider %q: give each its own name, or make them one MultiPolygon", path, first, i, regions[i].ID)
 		}
 		seen[regions[i].ID] = i
 	}
 	return regions, nil
 }
 
-// ReadRegion reads the region of the provider id. The file holds one polygon,
+// ReadRegion reads the region of the provider id. The file holds one Polygon or MultiPolygon,
 // which needs no name, or is one for ReadRegions.
-func ReadRegion(id, path string) ([]client.LngLat, error) {
+func ReadRegion(id, path string) (first []client.LngLat, more [][]client.LngLat, err error) {
 	data, err := readGeoJSON(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if geometry := soleGeometry(data); geometry != nil {
-		polygon, err := polygonOf(geometry)
-		if err != nil {
-			return nil, fmt.Errorf("%s %w", path, err)
+		if first, more, err = polygonsOf(geometry); err != nil {
+			return nil, nil, fmt.Errorf("%s %w", path, err)
 		}
-		return polygon, nil
+		return first, more, nil
 	}
 	regions, err := ReadRegions(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, region := range regions {
 		if region.ID == id {
-			return region.Polygon, nil
+			return region.Polygon, region.MorePolygons, nil
 		}
 	}
-	return nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
+	return nil, nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
 }
 
 func readGeoJSON(path string) ([]byte, error) {
@@ -180,20 +181,28 @@ func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 		region.ID = fmt.Sprintf("provider%d", ordinal+1)
 	}
 	var err error
-	region.Polygon, err = polygonOf(feature.Geometry)
+	region.Polygon, region.MorePolygons, err = polygonsOf(feature.Geometry)
 	return region, err
 }
 
-func polygonOf(geometry orb.Geometry) (vertices []client.LngLat, err error) {
-	if parts, ok := geometry.(orb.MultiPolygon); ok && len(parts) == 1 {
-		geometry = parts[0]
+func polygonsOf(geometry orb.Geometry) (first []client.LngLat, more [][]client.LngLat, err error) {
+	polygons, _ := geometry.(orb.MultiPolygon)
+	if polygon, ok := geometry.(orb.Polygon); ok {
+		polygons = orb.MultiPolygon{polygon}
 	}
-	polygon, ok := geometry.(orb.Polygon)
-	if !ok || len(polygon) != 1 {
-		return nil, errors.New("must be one Polygon, without holes")
+	if len(polygons) == 0 || slices.ContainsFunc(polygons, func(p orb.Polygon) bool { return len(p) != 1 }) {
+		return nil, nil, errors.New("must be one Polygon or MultiPolygon, without holes")
 	}
-	for _, point := range polygon[0] {
-		vertices = append(vertices, point)
+	for i, polygon := range polygons {
+		var vertices []client.LngLat
+		for _, point := range polygon[0] {
+			vertices = append(vertices, point)
+		}
+		if i == 0 {
+			first = vertices
+		} else {
+			more = append(more, vertices)
+		}
 	}
-	return vertices, nil
+	return first, more, nil
 }

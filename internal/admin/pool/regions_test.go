@@ -3,6 +3,7 @@ package pool
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/paulmach/orb"
@@ -24,7 +25,8 @@ func TestAProvidersOwnRegionNeedsNoName(t *testing.T) {
 	read := func(text string) ([]client.LngLat, error) {
 		path := filepath.Join(t.TempDir(), "region.geojson")
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		return ReadRegion("corvid", path)
+		first, more, err := ReadRegion("corvid", path)
+		return append(first, slices.Concat(more...)...), err
 	}
 	rival := feature(`"name":"Halden"`, other)
 
@@ -36,9 +38,13 @@ func TestAProvidersOwnRegionNeedsNoName(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, []client.LngLat{{1, 2}, {3, 2}, {3, 4}, {1, 2}}, got, text)
 	}
+	both, err := read(`{"type":"MultiPolygon","coordinates":[[[[1,2],[3,2],[3,4]]],[[[55,6],[57,6],[57,8]]]]}`)
+	require.NoError(t, err)
+	require.Equal(t, []client.LngLat{{1, 2}, {3, 2}, {3, 4}, {55, 6}, {57, 6}, {57, 8}}, both)
 	for text, why := range map[string]string{
-		`{"type":"Point","coordinates":[1,2]}`:                        "must be one Polygon",
-		collection(rival + "," + feature(`"name":"Tessel"`, polygon)): `none with the id "corvid"`,
+		`{"type":"Point","coordinates":[1,2]}`:                                                                    "must be one Polygon",
+		collection(rival + "," + feature(`"name":"Tessel"`, polygon)):                                             `none with the id "corvid"`,
+		`{"type":"MultiPolygon","coordinates":[[[[1,2],[3,2],[3,4]]],[[[5,6],[9,6],[9,9]],[[8,7],[8,8],[7,7]]]]}`: "without holes",
 		collection("null"):  "is null",
 		feature("", "null"): "is not a GeoJSON",
 		"null":              "has no features",
@@ -67,6 +73,6 @@ func TestANullInARegionIsRefused(t *testing.T) {
 		"geometry": {"type": "Polygon", "coordinates": [[[10, 50], [11, 50], [null, 51], [10, 50]]]}}]}`), 0o600))
 	_, err := ReadRegions(path)
 	require.ErrorContains(t, err, "features.0.geometry.coordinates.0.2 is [null,51]")
-	_, err = ReadRegion("one", path)
+	_, _, err = ReadRegion("one", path)
 	require.ErrorContains(t, err, "must be [longitude, latitude]")
 }

@@ -15,7 +15,7 @@ import (
 // maxDepth is well beyond any file that has outlines.
 const maxDepth = 32
 
-// Check refuses a file that has, in any member named coordinates or region, a position that is not two or more numbers.
+// Check refuses a file that has, in any member named coordinates, region or more_polygons, a position that is not two or more numbers.
 func Check(text []byte) error { return search(gjson.ParseBytes(text), nil) }
 
 func search(value gjson.Result, path []string) (err error) {
@@ -25,7 +25,7 @@ func search(value gjson.Result, path []string) (err error) {
 	value.ForEach(func(key, member gjson.Result) bool {
 		switch name := strings.ToLower(key.Str); {
 		case name == "properties": // They are the author's own.
-		case member.IsArray() && (name == "coordinates" || name == "region"):
+		case member.IsArray() && slices.Contains([]string{"coordinates", "region", "more_polygons"}, name):
 			err = checkPositions(member, append(path, key.Str))
 		default:
 			err = search(member, append(path, key.String()))

@@ -63,7 +63,7 @@ func (d *Desk) keepLegsBegun(e *index.Entry, cuts []index.Cut) []index.Cut {
 	}
 	at := max(d.proposer.Time(), e.CustodySince)
 	begun := func(plan *geo.Plan) int {
-		return len(slices.DeleteFunc(d.index.Regions().Legs(plan), func(leg geo.Leg) bool { return leg.Start > at }))
+		return len(slices.DeleteFunc(d.index.Regions(e.Owner).Legs(plan), func(leg geo.Leg) bool { return leg.Start > at }))
 	}
 	if shorter := index.Shortened(e.Plan, cuts); shorter != nil && begun(shorter) < begun(e.Plan) {
 		for i := range cuts {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/base/versions"
-	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // Format is the version of the JSON form.
@@ -57,6 +56,8 @@ type Charter struct {
 	CertifiedOnly bool        `json:"certified_only,omitempty"`
 	Providers     []Provider  `json:"providers"`
 	Authorities   []Authority `json:"authorities,omitempty"`
+	// EmergencyPriority is the lowest that no terms refuse, or zero for the default. Read it with Emergency.
+	EmergencyPriority int `json:"emergency_priority,omitempty"`
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
 	Standard Standard `json:"standard"`
@@ -80,6 +81,8 @@ type Provider struct {
 	Key ed25519.PublicKey `json:"key"`
 	// Region is an outline as [lng, lat] pairs. A provider may have none.
 	Region [][2]float64 `json:"region,omitempty"`
+	// MorePolygons are the region's further outlines, which may be anywhere. Read all with Polygons.
+	MorePolygons [][][2]float64 `json:"more_polygons,omitempty"`
 	// MaxPriority is the highest priority that it may use. The lowest is 0.
 	MaxPriority int `json:"max_priority"`
 	// Quotas, if set, replace the charter's for this provider.
@@ -125,6 +128,7 @@ type Quotas struct {
 	Hazards int64 `json:"hazards"`
 	// WritesPerSecond limits its commits and activations.
 	WritesPerSecond int64 `json:"writes_per_second"`
+	RivalQuotas
 }
 
 // Standard holds the settings of the ASTM F3548 API.
@@ -267,20 +271,4 @@ func (c *Charter) QuotasOf(p *Provider) Quotas {
 		return *p.Quotas
 	}
 	return c.Quotas
-}
-
-// Outlines returns the regions of the providers that have one, in the charter's order.
-func (c *Charter) Outlines() []geo.Region {
-	var regions []geo.Region
-	for _, p := range c.Providers {
-		if len(p.Region) == 0 {
-			continue
-		}
-		polygon := make([]geo.LngLat, len(p.Region))
-		for i, v := range p.Region {
-			polygon[i] = geo.LngLat{Lng: v[0], Lat: v[1]}
-		}
-		regions = append(regions, geo.Region{ID: p.ID, Polygon: polygon})
-	}
-	return regions
 }

@@ -56,6 +56,10 @@ func (c *Charter) checkSettings() error {
 		return fmt.Errorf("pool_version: leave it out, or make it more than %d", versions.First)
 	case c.RoundTripMS < 0 || c.RoundTripMS > maxRoundTripMS:
 		return fmt.Errorf("round_trip_ms: must be 0 to %d", maxRoundTripMS)
+	case c.EmergencyPriority < 0 || c.EmergencyPriority > MaxPriority:
+		return fmt.Errorf("emergency_priority: must be 1 to %d", MaxPriority)
+	case !c.GuardsAgainstRivals() && c.HasRivalFields():
+		return errors.New("more_polygons, emergency_priority and the quotas of pads and outranking need pool version 6")
 	case len(c.Providers) == 0 || len(c.Providers) > MaxProviders:
 		return fmt.Errorf("providers: needs 1 to %d", MaxProviders)
 	}
@@ -67,7 +71,7 @@ func (q Quotas) check() error {
 		max(q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond) > maxQuota {
 		return fmt.Errorf("quotas: each must be 1 to %d", maxQuota)
 	}
-	return nil
+	return q.checkRanges()
 }
 
 // taken holds the ids and keys seen so far, each under its kind.
@@ -124,6 +128,9 @@ func (p *Provider) check(seen taken) error {
 		if _, _, err := net.SplitHostPort(n.PeerAddr); err != nil {
 			return fmt.Errorf("nodes[%d].peer_addr: needs host:port", i)
 		}
+	}
+	if err := p.checkPolygons(); err != nil {
+		return err
 	}
 	if p.Quotas != nil {
 		return p.Quotas.check()

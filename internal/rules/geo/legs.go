@@ -98,13 +98,18 @@ func (r *Regions) stops(p *Plan) []stop {
 // hasLeft reports whether a flight that was in a region is out of it at s, whose
 // middle is elsewhere. Landing just over the border is leaving.
 func (r *Regions) hasLeft(region int, p *Plan, s stop, landing bool) bool {
-	if region == outside || !r.near(region, s.middle, strayMiddleM) {
+	box := p.Box(s.volume)
+	if region == outside || !r.near(region, s.middle, box, strayMiddleM) {
+		return true
+	}
+	isDeepIn := func(area *Plan) bool { return area.kept[0].holdsAllWithin(s.middle, strayMiddleM) }
+	if r.yields && r.anyOf(s.region, box, isDeepIn) {
 		return true
 	}
 	if landing {
-		return !OutlinesOverlap(p, s.volume, r.areas[region], 0)
+		return !r.overlaps(region, p, s.volume)
 	}
-	return !outlinesWithin(p, s.volume, r.areas[region], 0, strayM)
+	return !r.anyOf(region, box.Grown(strayM+1), func(area *Plan) bool { return outlinesWithin(p, s.volume, area, 0, strayM) })
 }
 
 // farEnd finds where a flight begins or ends when its first or last volume, s,
@@ -117,10 +122,10 @@ func (r *Regions) farEnd(p *Plan, s stop, beside []stop, current int) (region in
 	ring := p.outline(s.volume, new(room)).ring
 	for k := 0; k < len(ring); k += 1 + len(ring)/treeCorners {
 		region = r.holding(ring[k], p.Box(s.volume))
-		if region == current || region == outside || r.near(current, ring[k], strayM) {
+		if region == current || region == outside || r.near(current, ring[k], p.Box(s.volume), strayM) {
 			continue
 		}
-		if len(beside) == 0 || !OutlinesOverlap(p, beside[0].volume, r.areas[region], 0) {
+		if len(beside) == 0 || !r.overlaps(region, p, beside[0].volume) {
 			return region, true
 		}
 	}

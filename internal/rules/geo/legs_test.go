@@ -81,7 +81,7 @@ func TestRegions(t *testing.T) {
 	r := threeRegions(t)
 	p := mustPlan(t, eastings(-50, 10_050, 30_000, 31_000)...)
 	touched := func(i int) (ordinals []int) {
-		for k := range r.areas {
+		for k := range r.ids {
 			if r.MayTouch(k, p, i, NewMeter(Forever)) {
 				ordinals = append(ordinals, k)
 			}

@@ -29,7 +29,7 @@ func (f *filing) closedRegions(s *state, after int64) []string {
 				landsAt = end
 			}
 		}
-		return !r.bars(ordinal, f.Priority, next.Plan, after, func(i int) bool {
+		return !r.bars(ordinal, f.party, f.Priority, next.Plan, after, func(i int) bool {
 			start, _ := next.Plan.Times(i)
 			return start < landsAt || held(i)
 		})
@@ -47,7 +47,7 @@ func (r *rules) closedAround(ordinal int, e *Entry, present int64) bool {
 	if e.State != Activated || e.Overdue {
 		after = geo.Always
 	}
-	return r.bars(ordinal, e.Priority, e.Plan, after, func(i int) bool {
+	return r.bars(ordinal, e.Owner, e.Priority, e.Plan, after, func(i int) bool {
 		start, _ := e.Plan.Times(i)
 		return start >= landsAt
 	})

@@ -43,7 +43,7 @@ func (c *Handoff) prepare(s *state, party string) step {
 	ahead := s.row(c.ID)
 	s.mu.RUnlock()
 	if ahead.entry != nil && ahead.entry.checkFlying() == nil {
-		ahead.slot.legsIn(s.rules.Load().regions)
+		ahead.slot.legsIn(s.rules.Load().regionsFor(ahead.entry.Owner))
 	}
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := r.entry.checkFlying(); v != nil {
@@ -61,7 +61,7 @@ func (c *Handoff) prepare(s *state, party string) step {
 		if s.before4.Load() {
 			at = max(at, r.entry.CustodySince)
 		}
-		legs := r.slot.legsIn(s.rules.Load().regions)
+		legs := r.slot.legsIn(s.rules.Load().regionsFor(r.entry.Owner))
 		due := r.entry.NextCustodian(legs, at)
 		if s.version() < 5 {
 			due = DueCustodian(r.entry.Owner, legs, at)

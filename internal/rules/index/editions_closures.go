@@ -13,6 +13,6 @@ func (f *filing) closedRegionsFormer() []string {
 		return f.barring
 	}
 	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool {
-		return f.barredUnder.bars(slices.Index(f.barredUnder.regionIDs, id), r.flyingPriority, r.flying, geo.Always, nil)
+		return f.barredUnder.bars(slices.Index(f.barredUnder.regionIDs, id), f.party, r.flyingPriority, r.flying, geo.Always, nil)
 	})
 }

@@ -114,15 +114,10 @@ func stretch(p *geo.Plan, after int64) (start, end int64) {
 func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) (closed []string) {
 	old, now, present := p.Get(c.ID), p.Now(), p.Present()
 	for _, provider := range p.Charter().Providers {
-		region := geo.Volume{FloorM: geo.MinAltitudeM, CeilingM: geo.MaxAltitudeM}
-		for _, corner := range provider.Region {
-			region.Polygon = append(region.Polygon, geo.LngLat{Lng: corner[0], Lat: corner[1]})
-		}
 		barred := func(v geo.Volume, priority int, after int64) bool {
 			return slices.ContainsFunc(p.Terms(provider.ID), func(terms Closure) bool {
-				region.Start, region.End = max(terms.Start, after), terms.End
-				return priority < terms.BelowPriority && region.Start < region.End && bruteOverlap(plan(v), plan(region))
-			})
+				return priority < min(terms.BelowPriority, 100) && max(terms.Start, after, v.Start) < min(terms.End, v.End)
+			}) && bruteGoverns(p.Charter(), provider.ID, party, v)
 		}
 		landsAt := geo.Always // A drone that is in the region may fly on there without a break.
 		if old != nil && old.Kind == Reservation && old.underWay(present) {

@@ -32,8 +32,10 @@ func (x *Index) Cursor() uint64 {
 // Charter returns the charter in force: the same pointer while it is unchanged.
 func (x *Index) Charter() *charter.Charter { return x.state.Load().rules.Load().charter }
 
-// Regions returns the charter's regions, for a plan's legs.
-func (x *Index) Regions() *geo.Regions { return x.state.Load().rules.Load().regions }
+// Regions returns the charter's regions, for the legs of an owner's plans.
+func (x *Index) Regions(owner string) *geo.Regions {
+	return x.state.Load().rules.Load().regionsFor(owner)
+}
 
 // Terms returns the closures of a provider's region, which must not be modified.
 func (x *Index) Terms(provider string) []Closure { return x.state.Load().rules.Load().terms[provider] }

@@ -110,10 +110,10 @@ func (c *console) health(_ context.Context, call *api.Call) error {
 }
 
 type member struct {
-	ID      string       `json:"id"`
-	Name    string       `json:"name"`
-	Region  [][2]float64 `json:"region"`
-	Volumes int64        `json:"volumes"`
+	ID       string         `json:"id"`
+	Name     string         `json:"name"`
+	Polygons [][][2]float64 `json:"polygons,omitempty"`
+	Volumes  int64          `json:"volumes"`
 }
 
 // session says who the caller is, what needs its attention, and who is in the pool.
@@ -121,7 +121,7 @@ type member struct {
 func (c *console) session(_ context.Context, call *api.Call) error {
 	var members []member
 	for _, p := range c.Index.Charter().Providers {
-		members = append(members, member{p.ID, p.Name, p.Region, c.Index.Usage(p.ID).Volumes})
+		members = append(members, member{p.ID, p.Name, p.Polygons(), c.Index.Usage(p.ID).Volumes})
 	}
 	who := call.Caller
 	return call.JSON(http.StatusOK, struct {
@@ -169,7 +169,7 @@ func (c *console) sky(ctx context.Context, call *api.Call) error {
 	if err != nil {
 		return err
 	}
-	drawn := draw(entries, c.Index.Charter(), c.Index.Regions(), &v)
+	drawn := draw(entries, c.Index.Charter(), c.Index.Regions, &v)
 	drawn.Record = record
 	return call.JSON(http.StatusOK, drawn)
 }

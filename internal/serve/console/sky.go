@@ -154,7 +154,7 @@ type painter struct {
 	tracked []*index.Entry
 }
 
-func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions *geo.Regions, v *view) *picture {
+func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions func(owner string) *geo.Regions, v *view) *picture {
 	p := &painter{view: v, from: v.FromMS * 1000, until: v.UntilMS * 1000}
 	p.box = geo.Box{
 		West: uint32(int64(v.West * stepsPerDegree)), Width: uint32(min((v.East-v.West)*stepsPerDegree, math.MaxUint32)),
@@ -259,7 +259,7 @@ func (p *painter) addDot(v placed) {
 }
 
 // addTracks adds all tracks and handoffs or, where they would only be clutter, none.
-func (p *painter) addTracks(regions *geo.Regions) {
+func (p *painter) addTracks(regions func(owner string) *geo.Regions) {
 	points := 0
 	for _, e := range p.tracked {
 		points += e.Plan.Len()
@@ -276,7 +276,7 @@ func (p *painter) addTracks(regions *geo.Regions) {
 			}
 		}
 		p.Tracks = append(p.Tracks, t)
-		p.addHandoffs(e, regions.Legs(e.Plan))
+		p.addHandoffs(e, regions(e.Owner).Legs(e.Plan))
 	}
 }
 

@@ -41,7 +41,7 @@ func drawn(t testing.TB, v view, entries ...*index.Entry) *picture {
 	regions, err := geo.NewRegions([]geo.Region{{ID: "west", Polygon: square(-1)}, {ID: "east", Polygon: square(0)}})
 	require.NoError(t, err)
 	require.NoError(t, v.check())
-	return draw(slices.Values(entries), &charter.Charter{Providers: []charter.Provider{{ID: "west"}, {ID: "east"}}}, regions, &v)
+	return draw(slices.Values(entries), &charter.Charter{Providers: []charter.Provider{{ID: "west"}, {ID: "east"}}}, regions.For, &v)
 }
 
 // bySea is a volume as a card shows it.

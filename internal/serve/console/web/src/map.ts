@@ -143,7 +143,7 @@ export function showLegend(): void {
 }
 
 export function startMap(): void {
-  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), L.point(12, 12));
+  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.polygons?.flat() ?? []), L.point(12, 12));
   showWholePool();
   const streets = pool.session?.streets;
   if (streets) void addStreets(map, streets);

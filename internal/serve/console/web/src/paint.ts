@@ -18,9 +18,10 @@ export function paintGrid(pen: Pen, bounds: L.LatLngBounds): void {
   for (let i = Math.ceil(bounds.getSouth() / step); i * step < bounds.getNorth(); i++) ink.fillRect(0, Math.round(pen.y(i * step)), pen.x(bounds.getEast()), 1);
 }
 
+const byPolygon = (members: Member[]) => members.flatMap(({ id, name, polygons = [] }) => polygons.map((region) => ({ id, name, region })));
+
 export function paintRegions(pen: Pen, members: Member[]): void {
-  for (const { id, region } of members) {
-    if (region.length === 0) continue;
+  for (const { id, region } of byPolygon(members)) {
     pen.outline({ points: region.flat() });
     pen.ink.setLineDash(troubleOf(id) ? [10, 7] : []); // A restriction is red too, but solid.
     if (troubleOf(id)) pen.paint(red, 0.07, 0.9, 2);
@@ -36,8 +37,7 @@ export function paintRegionNames(pen: Pen, members: Member[]): void {
   ink.lineWidth = 4;
   ink.lineJoin = "round";
   ink.strokeStyle = "#0b111a";
-  for (const { id, name, region } of members) {
-    if (region.length === 0) continue;
+  for (const { id, name, region } of byPolygon(members)) {
     const { lng, lat } = L.PolyUtil.polygonCenter(region.map(([x, y]) => L.latLng(y, x)), L.CRS.EPSG3857);
     const trouble = troubleOf(id);
     const label = (trouble ? `${name}: ${trouble}` : name).toUpperCase();

@@ -127,7 +127,7 @@ export interface Health {
 export interface Member {
   id: string;
   name: string;
-  region: LngLat[];
+  polygons?: LngLat[][];
   volumes: number;
 }
 
