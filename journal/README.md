@@ -69,6 +69,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [seats-on-two-branches](seats-on-two-branches.md) | A seat that moves is not counted on two branches | In force |
 | [forgetful-providers](forgetful-providers.md) | Certifying beside a liar and a lost disk | In force |
 | [removals-on-a-bare-majority](removals-on-a-bare-majority.md) | A pool that removes too many dead providers forfeits `certified` | In force |
+| [two-notices](two-notices.md) | It takes two providers' notices to stop a pool | In force |
 | [undone-answers](undone-answers.md) | Operators are told when a `majority` answer is undone | In force |
 | [undone-charters](undone-charters.md) | An undone change of the charter is proposed again | In force |
 | [receipts-and-audit](receipts-and-audit.md) | Receipts, and the audit of a log | In force |

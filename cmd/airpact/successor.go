@@ -3,6 +3,7 @@ package main
 // This file holds the commands with which a minority go on, after the other providers have gone for good.
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -47,6 +48,7 @@ func successorExportCommand() *cobra.Command {
 func successorFoundCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "found [EXPORT...]", Short: "Show the successor that this provider's export and the others' make, or found it"}
 	confirmed := cmd.Flags().String("confirm", "", "found the successor, if it has this `DIGEST`; that cannot be undone")
+	alone := cmd.Flags().Bool("alone", false, "vouch that the providers that are left out will never run the old pool again")
 	return memberCommand(cmd, func(m *pool.Member, exports []string) error {
 		plan, err := successor.Draw(m, exports)
 		if err != nil {
@@ -59,6 +61,9 @@ func successorFoundCommand() *cobra.Command {
 			return nil
 		} else if *confirmed != plan.Digest {
 			return fmt.Errorf("these exports give the digest %s, so nothing has changed: every survivor must use the same ones", plan.Digest)
+		}
+		if plan.Unguarded && !*alone {
+			return errors.New("nothing has changed, since one provider cannot stop the old pool: find a second survivor, or give --alone")
 		}
 		if err := plan.Found(); err != nil {
 			return err
@@ -89,9 +94,10 @@ at entry %d. A majority signed its state at entry %d.
 Their drones may be flying those plans. Their reservations that are here go on blocking.
 Any %d of them that return could still run the old pool, and clear the same sky.
 `, strings.Join(gone, ", "), utc(plan.PoolTime), plan.Old.Majority())
-	if len(stay) > 1 {
+	switch {
+	case plan.Unguarded:
+		fmt.Fprint(out, "One provider's word cannot stop their nodes, so you must add --alone.\nDo that only once their administrators have destroyed their keys, or can never start them.\n\n")
+	case len(stay) > 1:
 		fmt.Fprint(out, "Their nodes stop only once they reach the successor's, at the present addresses.\n\n")
-	} else {
-		fmt.Fprint(out, "One provider's word cannot stop their nodes while their pool runs.\nThey stop only if they reach yours, at the present addresses, within a minute of its return.\n\n")
 	}
 }

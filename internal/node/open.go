@@ -67,15 +67,14 @@ func (n *node) identify() (err error) {
 func (n *node) zone() string { return cmp.Or(n.options.Zone, n.config.Zone) }
 
 func (n *node) openMesh() error {
-	given, err := n.readSuccession()
-	if err != nil {
+	if err := n.readSuccession(); err != nil {
 		return err
 	}
 	listener, err := listen("peers", n.config.ListenPeers)
 	if err != nil {
 		return err
 	}
-	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notices: given})
+	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notices: n.succession.shown.all()})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -137,7 +136,6 @@ func (n *node) openIndex() (err error) {
 	}
 	n.feed = feed.New(feed.Config{Index: log, AwaitShown: awaitShown, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
-	n.index.Observe(n.succession)
 	n.steps = timeline.NoteSteps(n.index, n.config.Provider)
 	n.past = history.New(history.Config{
 		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),

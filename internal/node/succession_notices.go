@@ -2,9 +2,12 @@ package node
 
 // This file keeps the notices that a provider has given, one for each pool that it has left for a successor.
 // The keys that signed them are destroyed, and any of those pools may return. So every node of the provider shows them all.
+// It takes two providers to stop a pool, so a node also shows the notices that the successor's other founders have shown it.
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 )
@@ -12,6 +15,10 @@ import (
 const (
 	noticeFile        = "succession-notice.json" // the last
 	earlierNoticeFile = "earlier-notices.json"   // those before it
+	fellowNoticeFile  = "fellow-notices.json"    // other founders', by provider
+
+	// maxFellowNotices bounds what one provider can make a node keep.
+	maxFellowNotices = 4
 )
 
 // notices are a provider's, oldest first.
@@ -62,4 +69,41 @@ func CopyNotices(dir string, from ...string) error {
 		return err
 	}
 	return given.write(dir)
+}
+
+// shownNotices are all that one node shows.
+type shownNotices struct {
+	own notices
+	// fellows cannot be checked, since the successor's charter lacks the old keys. The old pool checks them.
+	fellows map[string]notices
+}
+
+func readShownNotices(dir string) (s shownNotices, err error) {
+	s.fellows = map[string]notices{}
+	_ = ReadJSON(within(dir, fellowNoticeFile), &s.fellows) // The founders show them again.
+	s.own, err = readNotices(dir)
+	return s, err
+}
+
+// addFellows keeps a provider's latest notice if this node is a founder's, and reports whether that is news.
+func (s *shownNotices) addFellows(provider string, notice []byte) bool {
+	kept := s.fellows[provider]
+	if len(s.own) == 0 || len(notice) != ed25519.SignatureSize || len(kept) >= maxFellowNotices {
+		return false
+	}
+	s.fellows[provider] = kept.with(notice)
+	return len(s.fellows[provider]) > len(kept)
+}
+
+// all ends with this provider's latest notice, which is the one that its fellows keep.
+func (s *shownNotices) all() notices {
+	if len(s.own) == 0 {
+		return nil
+	}
+	last := len(s.own) - 1
+	all := slices.Clone(s.own[:last])
+	for _, provider := range slices.Sorted(maps.Keys(s.fellows)) {
+		all = append(all, s.fellows[provider]...)
+	}
+	return append(all, s.own[last])
 }

@@ -1,5 +1,7 @@
 # A majority that returned cleared the same sky as its successor
 
+One rival's notice [no longer stops a node](../two-notices.md), so the rules and tests of this page are gone.
+
 **Found by.** A reading of the manual, which stated the limit.
 
 **How it showed.** One provider of three founded a successor and cleared a flight. The other two came back, read its notice, logged it, and cleared the same sky.

@@ -1,5 +1,7 @@
 # One provider that had left stopped all its rivals
 
+One rival's notice [no longer stops a node](../two-notices.md), so the rules and tests of this page are gone.
+
 **Found by.** Independent testing of 89deb96.
 
 **How it showed.** One provider of five founded a successor alone, while the other four ran and certified. Later those four were down together for 5 s. Every one of their nodes exited, and refused to start.

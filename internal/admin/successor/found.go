@@ -32,6 +32,8 @@ type Plan struct {
 	Old, New *charter.Charter
 	// Digest covers the history, the state and the new charter.
 	Digest string
+	// Unguarded says that the provider is alone, and that a pool which it has left could run again. One notice cannot stop that.
+	Unguarded bool
 
 	member  *pool.Member
 	oldKey  ed25519.PrivateKey
@@ -83,6 +85,12 @@ func Draw(m *pool.Member, others []string) (*Plan, error) {
 	if len(p.New.Providers) >= p.Old.Majority() && !slices.ContainsFunc(exports.sound, func(s source) bool { return s.Forfeited }) {
 		return nil, errors.New("these providers are a majority: start their nodes, and remove the others by an amendment")
 	}
+	leftBefore, err := node.HasLeftAnEarlierPool(m.Dir, p.Old.Pool, p.oldKey)
+	if err != nil {
+		return nil, err
+	}
+	othersCanRun := len(p.Old.Providers)-1 >= p.Old.Majority()
+	p.Unguarded = len(p.New.Providers) == 1 && (othersCanRun || leftBefore)
 	if err := p.findPending(); err != nil {
 		return nil, err
 	}

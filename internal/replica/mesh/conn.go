@@ -60,7 +60,7 @@ func newCertificate(key ed25519.PrivateKey, notices [][]byte, listening net.Addr
 func (m *Mesh) tlsConfig(trusts func(key ed25519.PublicKey, notices [][]byte) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{m.certificate},
+		Certificates:                []tls.Certificate{*m.certificate.Load()},
 		NextProtos:                  []string{Protocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
@@ -141,9 +141,12 @@ func (l *link) dial(ctx context.Context, addr string, trusts func(*link, ed25519
 		}
 	}
 	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
+	var peers [][]byte // The key is proved only once the handshake ends.
 	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey, notices [][]byte) bool {
-		if !l.pins(key) {
-			l.passOn(notices)
+		if l.pins(key) {
+			peers = notices
+		} else {
+			l.passOn(notices, false)
 		}
 		return trusts(l, key)
 	}))
@@ -151,6 +154,7 @@ func (l *link) dial(ctx context.Context, addr string, trusts func(*link, ed25519
 		_ = plain.Close()
 		return nil, err
 	}
+	l.passOn(peers, true)
 	c := l.bind(secure)
 	c.addr, c.socket = addr, beneath
 	return c, nil

@@ -79,7 +79,7 @@ type Config struct {
 // Mesh is one node's set of connections to its peers.
 type Mesh struct {
 	config      Config
-	certificate tls.Certificate
+	certificate atomic.Pointer[tls.Certificate]
 	networks    [channelCount]Network
 	drops       [dropReasonCount]atomic.Uint64
 	roundTrip   atomic.Int64
@@ -100,14 +100,13 @@ type Mesh struct {
 
 // New starts a mesh that has no peers until SetPeers names them.
 func New(config Config) (*Mesh, error) {
-	certificate, err := newCertificate(config.Key, config.Notices, config.Listener.Addr())
-	if err != nil {
-		return nil, err
-	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	m := &Mesh{config: config, certificate: certificate, keepPaced: keepPaced, notices: make(chan Notice, 16)}
+	m := &Mesh{config: config, keepPaced: keepPaced, notices: make(chan Notice, 256)}
+	if err := m.ShowNotices(config.Notices); err != nil {
+		return nil, err
+	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.links.Store(&map[string]*link{})
 	m.outsiders.Store(&outsiders{})

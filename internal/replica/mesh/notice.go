@@ -30,18 +30,29 @@ func noticesIn(c *x509.Certificate) [][]byte {
 type Notice struct {
 	Provider string
 	Texts    [][]byte
+	// FromPeer says that the node had the key that was expected of it.
+	FromPeer bool
 }
 
-// Notices yields those of nodes that lacked the key that was expected of them.
+// ShowNotices replaces Config.Notices.
+func (m *Mesh) ShowNotices(notices [][]byte) error {
+	certificate, err := newCertificate(m.config.Key, notices, m.config.Listener.Addr())
+	if err == nil {
+		m.certificate.Store(&certificate)
+	}
+	return err
+}
+
+// Notices yields those of the nodes that this one dials.
 // One that nobody is waiting for is dropped, and the next dial finds it again.
 func (m *Mesh) Notices() <-chan Notice { return m.notices }
 
-func (l *link) passOn(texts [][]byte) {
+func (l *link) passOn(texts [][]byte, fromPeer bool) {
 	if len(texts) == 0 {
 		return
 	}
 	select {
-	case l.mesh.notices <- Notice{l.peer.Provider, texts}:
+	case l.mesh.notices <- Notice{l.peer.Provider, texts, fromPeer}:
 	default:
 	}
 }

@@ -204,7 +204,7 @@ func TestASurvivorWhoseSuccessorNeverRanFoundsAnother(t *testing.T) {
 		n.Kill()
 	}
 	foundSuccessor(t, sky, filepath.Join(p.Dir, "corvid"))
-	foundSuccessor(t, sky)
+	require.Contains(t, foundSuccessor(t, sky), "--alone", "the first pool could still return")
 	require.NoError(t, p.Node("skyledger-1").Start())
 	require.NoError(t, pool.WaitReady(patient(t), p.Node("skyledger-1")))
 	requireInsulin(t, sky)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 // leftByALoneSurvivor returns a pool of three that is down, while the successor of skyledger runs and has cleared plan(2).
@@ -29,62 +29,29 @@ func leftByALoneSurvivor(t *testing.T) (*pool.Pool, map[string]*client.Client) {
 	return p, clients
 }
 
-func TestAMajorityThatReturnsStopsOnALoneSurvivorsNotice(t *testing.T) {
+// A liar needs no more than the lone survivor's own steps.
+func TestOneProvidersNoticeStopsNoRivalAsThePoolReturns(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	p, clients := leftByALoneSurvivor(t)
 	old := []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
-	ctx, giveUp := context.WithCancel(patient(t))
-	defer giveUp()
-	filed := make(chan error, 1)
-	go func() { filed <- errOf(clients["corvid"].File(ctx, "same-sky", plan(2))) }()
+	boot(t, old...)
 	for _, n := range old {
-		require.NoError(t, n.Start())
+		awaitLogLine(t, n, "has left this pool for a successor")
 	}
-	stopped := old[0]
-	select {
-	case <-old[0].Exited():
-	case <-old[1].Exited():
-		stopped = old[1]
-	case <-ctx.Done():
-	}
-	require.Contains(t, stopped.LastWords(), "left for a successor by skyledger")
-	giveUp()
-	require.Error(t, <-filed)
-	requireStops(t, stopped)
-
-	// The others may decide that the notice is a lie.
-	for _, n := range old {
-		n.Stop()
-		require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "succeeded.json"), []byte(`["skyledger"]`), 0o600)) // One may have been left alone first.
-		require.NoError(t, os.Rename(filepath.Join(n.Dir, "succeeded.json"), filepath.Join(n.Dir, "dismissed-notice.json")))
-	}
-	for _, n := range old {
-		require.NoError(t, n.Start())
-	}
-	file(t, clients["halden"], 3)
+	file(t, clients["corvid"], 3)
+	file(t, clients["halden"], 4)
 }
 
-func TestAPoolThatRanOnWithoutALeaverSurvivesARestart(t *testing.T) {
+// Only the administrator's word, in --alone, says that the others never return.
+func TestKnownIssueAMajorityThatReturnsBesideALoneSuccessorClearsTheSameSky(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	p, sky := startKeeping(t, 1)
-	clients := operators(t, p.Describe())
-	leaver, rest := p.Node("skyledger-1"), []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
-	time.Sleep(65 * time.Second) // A slow founding may count as a return, and that lasts a minute.
-	leaver.Stop()
-	foundSuccessor(t, sky)
-	require.NoError(t, leaver.Start())
-	for _, n := range rest {
-		require.Eventually(t, func() bool { return errOf(os.Stat(filepath.Join(n.Dir, "outlived-notices.json"))) == nil }, patience, 100*time.Millisecond)
-	}
-	for _, n := range rest {
-		n.Kill()
-	}
-	time.Sleep(4 * time.Second) // A shorter outage would not count.
-	boot(t, rest...)
-	file(t, clients["corvid"], 2)
-	file(t, clients["halden"], 3)
+	p, clients := leftByALoneSurvivor(t)
+	old := []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
+	boot(t, old...)
+	require.NoError(t, pool.WaitReady(patient(t), old...))
+	known.Issue(t, errOf(clients["corvid"].File(patient(t), "same-sky", plan(2))) != nil, "both pools have cleared one sky")
 }
 
 func TestANodeThatIsAddedToASuccessorHasItsNotices(t *testing.T) {
@@ -101,6 +68,7 @@ func TestANodeThatIsAddedToASuccessorHasItsNotices(t *testing.T) {
 	require.Equal(t, want, got)
 }
 
+// Only one founder of the first successor still runs, so it must show the other's notice too.
 func TestASecondSuccessorStillStopsTheFirstPool(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
@@ -115,9 +83,11 @@ func TestASecondSuccessorStillStopsTheFirstPool(t *testing.T) {
 		for _, id := range survivors {
 			boot(t, p.NodesOf(id)...)
 		}
+		require.Eventually(t, func() bool {
+			return errOf(os.Stat(filepath.Join(p.Node("skyledger-1").Dir, "fellow-notices.json"))) == nil
+		}, patience, 100*time.Millisecond)
 	}
 	file(t, clients["skyledger"], 2)
-	time.Sleep(4 * time.Second) // A shorter outage would not count.
 
 	// Once one has stopped, the other two are no majority.
 	old := []*pool.Node{p.Node("halden-1"), p.Node("tessel-1"), p.Node("meridian-1")}
@@ -131,5 +101,5 @@ func TestASecondSuccessorStillStopsTheFirstPool(t *testing.T) {
 		stopped = old[2]
 	case <-time.After(patience):
 	}
-	require.Contains(t, stopped.LastWords(), "left for a successor by skyledger")
+	require.Contains(t, stopped.LastWords(), "left for a successor by skyledger and corvid")
 }

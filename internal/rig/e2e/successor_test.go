@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,11 @@ func foundSuccessor(t *testing.T, dirs ...string) (told string) {
 		require.Equal(t, before, contents(t, dir))
 		if digest == "" {
 			digest = regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(told)[1]
+		}
+		if strings.Contains(told, "--alone") {
+			refused(t, "one provider cannot stop the old pool", append(command, "--confirm", digest)...)
+			require.Equal(t, before, contents(t, dir))
+			command = append(command, "--alone")
 		}
 		airpact(t, append(command, "--confirm", digest)...)
 		refused(t, "has been founded", append(command, "--confirm", digest)...)

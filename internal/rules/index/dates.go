@@ -36,13 +36,6 @@ type Timekeeper interface {
 	Settled(Settlement)
 }
 
-// Waker is an Observer that must know of outages.
-type Waker interface {
-	Observer
-	// Leapt says that the present has leapt ahead. It comes before any command is judged by the new time.
-	Leapt(from, to int64)
-}
-
 // Listener is an Observer that must know by when changes had taken effect. Their dates say only how early that can have been.
 type Listener interface {
 	Observer
@@ -63,9 +56,6 @@ func (x *Index) tellTurns(s *state) {
 			for _, turn := range s.news.Turns {
 				keeper.Turned(Turn{turn, s.news.open})
 			}
-		}
-		if waker, ok := (*o).(Waker); ok && s.news.LeaptFrom != 0 {
-			waker.Leapt(s.news.LeaptFrom, s.clock.Present())
 		}
 		if listener, ok := (*o).(Listener); ok && s.news.Heard != 0 {
 			listener.Heard(s.news.Heard, max(s.clock.Present(), s.clock.Wanted))

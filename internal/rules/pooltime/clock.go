@@ -106,8 +106,6 @@ type News struct {
 	Redate int64
 	// Leapt says that a time by which hazards are dated has leapt, either way.
 	Leapt bool
-	// LeaptFrom is what the present was, if it has leapt ahead. Otherwise it is zero.
-	LeaptFrom int64
 	// Heard is the latest EarliestPossible that a majority had heard before they sent their last readings.
 	Heard       int64
 	Turns       []Turn

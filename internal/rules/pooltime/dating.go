@@ -100,9 +100,6 @@ func (t *Clock) date(party string, was *Times) {
 		return
 	}
 	leapt := was.Now != 0 && t.presentLeaptFrom(was)
-	if leapt && t.Middle > was.Middle {
-		t.news.LeaptFrom = was.Middle
-	}
 	if t.Version() < 5 {
 		t.date4(was, leapt)
 		return
