@@ -1,6 +1,7 @@
 package usage_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -37,6 +39,7 @@ type world struct {
 
 func inPool(t *testing.T, o options, test func(w world)) {
 	t.Helper()
+	o.BookVersion = cmp.Or(o.BookVersion, versions.Newest)
 	synctest.Test(t, func(t *testing.T) { test(world{t, providertest.New(t, o), time.Now()}) })
 }
 

@@ -78,6 +78,9 @@ type hold struct {
 	arrived time.Time
 	// releasedAt is 0 until it is released.
 	releasedAt uint64
+	// wantedAt is when a filing first asked for a standing hold back, and inUse that its node has said why it cannot give it.
+	wantedAt time.Time
+	inUse    bool
 }
 
 // holds follows the holds in the book. It is safe for concurrent use.
@@ -167,6 +170,8 @@ func (m *Meter) watchHolds() (stop func()) {
 			_ = json.Unmarshal(e.Value, &keys) // A hold that is not settled lapses.
 			h.settle(keys)
 			m.tally.filed.landed(keys...)
+		case e.Key == inUseKey:
+			h.noteInUse(e.Value)
 		case json.Unmarshal(e.Value, &release) == nil:
 			h.release(release)
 		}
@@ -233,8 +238,11 @@ type underWay struct {
 
 // before returns what an operator's holds from before the one with this key ask for.
 // It leaves out those whose outcomes an index shows once it has applied seq.
-func (h *holds) before(key, operator string, seq uint64) underWay {
+func (h *holds) before(key, operator string, seq uint64, dropsAbandoned bool) underWay {
 	return h.asked(operator, seq, func(other string, held *hold) bool {
+		if dropsAbandoned && held.isAbandoned() {
+			return false
+		}
 		own := h.byKey[key]
 		return other != key && (own == nil || own.turn == 0 || held.turn < own.turn)
 	})
@@ -301,6 +309,7 @@ func (m *Meter) dropHolds() {
 	if !h.isDue() {
 		return
 	}
+	m.sayWhatIsInUse()
 	done := h.spentStanding(false)
 	earliest := min(m.proposer.Earliest(), m.proposer.Now().UnixMicro())
 	h.mu.Lock()
@@ -365,18 +374,19 @@ func (m *Meter) takeHold(ctx context.Context, c access.Caller, id index.ID, prio
 		return release, nil
 	}
 	for began, fresh := time.Now(), false; ; attempts.PauseFor(ctx, admission.Turn, 10*time.Millisecond) {
+		patient := time.Since(began) < holdPatience
 		// The holds are read first, so that none passes unseen from them to the index.
-		others := m.tally.holds.before(key, c.Operator, m.index.Seq())
+		others := m.tally.holds.before(key, c.Operator, m.index.Seq(), fresh && m.nodesSayWhatIsInUse())
 		err := m.checkLimits(c, id, priority, asked, others)
 		switch {
 		case err == nil:
 			return release, nil
 		case !fresh: // This node may not yet have heard of a cancellation.
 			fresh, err = true, m.logs.Fresh(ctx)
-		case time.Since(began) < holdPatience && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, underWay{}) == nil:
+		case patient && ctx.Err() == nil && m.checkLimits(c, id, priority, asked, underWay{}) == nil:
 			err = nil
 		case m.checkLimits(c, id, priority, asked, underWay{byFlight: others.byFlight, filed: others.filed}) == nil:
-			if priority > 0 || m.isInAir(id) { // These cannot wait for a dead node's hold to lapse.
+			if priority > 0 || m.isInAir(id) { // These cannot wait for a filing that got no verdict.
 				return release, nil
 			}
 			err = errRoomInDoubt

@@ -9,13 +9,15 @@ package usage
 //
 // So a standing hold counts for more than its filings take, and must never be why a filing is refused.
 // A filing that is near a limit takes a hold of its own. Every node that sees such a hold closes its standing
-// holds for that operator, and the filing waits for their release if it needs their room. If a node stays silent,
-// an emergency or a drone in the air takes that room all the same.
+// holds for that operator, and the filing waits for their release if it needs their room. A node whose filings
+// still lack verdicts says so, and only an emergency or a drone in the air then takes that room. A node that
+// says nothing is taken for dead after holdPatience, so the limit can be passed by what it still had under way.
 
 import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ import (
 )
 
 const (
+	// inUseKey holds the keys of some standing holds that cannot be given back yet, for the book's watchers.
+	inUseKey = holdsPrefix + "u"
 	// standingParts is how many standing holds make up a limit.
 	standingParts = 64
 	// standingUse is for how long filings may draw on one. It lapses holdLife after that.
@@ -52,6 +56,8 @@ type standingHold struct {
 	left share
 	// filings counts those that have drawn on it, and may still land.
 	filings int
+	// wanted says that a filing has asked for its room, and has had no answer.
+	wanted bool
 }
 
 type standingState uint8
@@ -202,10 +208,64 @@ func (h *holds) followStanding(key string, r holdRecord) {
 			return
 		}
 		own[older].advance(open)
+	} else {
+		h.wantStanding(r.Operator)
 	}
 	for _, s := range own[:older] {
 		s.advance(closed)
 		h.changed = true
+	}
+}
+
+// wantStanding notes that a filing has asked for all of an operator's standing holds. It needs mu.
+func (h *holds) wantStanding(operator string) {
+	for _, s := range h.standing[operator] {
+		s.wanted = true
+	}
+	for _, held := range h.byOperator[operator].byKey {
+		if held.isStanding() && held.wantedAt.IsZero() {
+			held.wantedAt = time.Now()
+		}
+	}
+}
+
+// isAbandoned reports whether a standing hold's node has been asked for it, and has said nothing.
+func (h *hold) isAbandoned() bool {
+	silent := !h.inUse && h.releasedAt == 0
+	return silent && !h.wantedAt.IsZero() && time.Since(h.wantedAt) >= holdPatience
+}
+
+// nodesSayWhatIsInUse reports whether silence means that a node is dead. Delete it once the oldest live version is 6.
+func (m *Meter) nodesSayWhatIsInUse() bool { return m.book.PoolVersion() >= 6 }
+
+// sayWhatIsInUse answers for this node's standing holds that are wanted, and have filings that may still land.
+func (m *Meter) sayWhatIsInUse() {
+	h := &m.tally.holds
+	var keys []string
+	h.mu.Lock()
+	for _, own := range h.standing {
+		for _, s := range own {
+			if s.wanted && s.filings > 0 {
+				keys = append(keys, s.key)
+			}
+			s.wanted = false
+		}
+	}
+	h.mu.Unlock()
+	if len(keys) > 0 && m.nodesSayWhatIsInUse() {
+		value, _ := json.Marshal(keys)
+		_, _ = m.book.Submit(book.Txn{Puts: []book.Put{{Key: inUseKey, Value: value}}, Urgent: true}) // The next filing asks again.
+	}
+}
+
+// noteInUse needs mu.
+func (h *holds) noteInUse(value []byte) {
+	var keys []string
+	_ = json.Unmarshal(value, &keys) // Only sayWhatIsInUse writes it.
+	for _, key := range keys {
+		if held, known := h.byKey[key]; known {
+			held.inUse = true
+		}
 	}
 }
 

@@ -8,12 +8,54 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-func TestADeadNodesStandingHoldStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) {
+// afterADeath runs a test once a node has died with a standing hold that is larger than its operator's limit.
+func afterADeath(t *testing.T, version versions.Pool, test func(w world, survivor *node, acme provider.Caller)) {
+	inPool(t, options{Nodes: 2, BookVersion: version}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		acme := provider.Caller{Operator: "acme", Limits: access.DefaultLimits}
+		w.file(b, acme, "first", w.request(0.01))
+		b.BookLog.Cut(true) // It has no time to release anything.
+		b.Kill()
+		acme.Limits.HeldKm2Hours = 10
+		test(w, a, acme)
+	})
+}
+
+func TestADeadNodesHoldRefusesNoFilingNearALimit(t *testing.T) {
+	afterADeath(t, 6, func(w world, a *node, acme provider.Caller) {
+		began := time.Now()
+		for i := range 3 {
+			w.file(a, acme, fmt.Sprint(i), w.slot(10+i))
+		}
+		require.Less(w, time.Since(began), 1500*time.Millisecond, "only the first waits")
+		w.refused(403, a, acme, "past-the-limit", &provider.Request{Plan: w.plan(0, 500*time.Hour, 0.02)})
+	})
+}
+
+// A node of the last release says nothing while it lives.
+func TestBeforeTheGateASilentNodesHoldCounts(t *testing.T) {
+	afterADeath(t, 5, func(w world, a *node, acme provider.Caller) { w.refused(503, a, acme, "second", w.slot(10)) })
+}
+
+func TestARestartDoesNotProlongADeadNodesHold(t *testing.T) {
+	afterADeath(t, 6, func(w world, a *node, _ provider.Caller) {
+		w.wait(15 * time.Second)
+		a.Kill()
+		a.Restart(t)
+		require.Equal(w, 1, w.records(a, "q1h"))
+		w.wait(26 * time.Second)
+		require.Zero(w, w.records(a, "q1h"))
+	})
+}
+
+func TestAStandingHoldInUseStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) {
 	for _, urgency := range []string{"emergency", "in the air"} {
 		t.Run(urgency, func(t *testing.T) {
 			inPool(t, twoNodes, func(w world) {
@@ -22,9 +64,12 @@ func TestADeadNodesStandingHoldStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) 
 				w.file(b, acme, "flying", w.request(0.01))
 				flying, err := b.Activate(w.ctx(), acme, "flying", "")
 				require.NoError(w, err)
-				b.Kill()
+				b.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
+				_, _, err = b.File(w.asked(), acme, "no-verdict", w.request(0.03))
+				w.fails(504, err)
 				acme.Limits.HeldKm2Hours = 10 // The standing hold alone is now past the room for emergencies.
 				w.refused(503, a, acme, "ordinary", w.request(0.02))
+				b.Kill()
 
 				id, asked := "flying", replacing(flying, &provider.Request{})
 				if urgency == "emergency" {

@@ -53,28 +53,20 @@ func TestStandingHoldsLetAnOperatorReachItsLimitAndNoMore(t *testing.T) {
 	})
 }
 
-func TestTheStandingHoldOfANodeThatIsCutOffCountsAndRefusesNothing(t *testing.T) {
+func TestTheStandingHoldOfANodeThatIsCutOffRefusesNothing(t *testing.T) {
 	inPool(t, twoNodes, func(w world) {
 		a, b := w.Node("alpha-1"), w.Node("alpha-2")
 		w.file(b, mayHaveMany, "0", w.slot(0))
 		b.BookLog.Depose(true)
-		for i := 1; i < 252; i++ {
+		for i := 1; i < 256; i++ {
 			w.file(a, mayHaveMany, fmt.Sprint(i), w.slot(i))
 		}
-		w.refused(503, a, mayHaveMany, "252", w.slot(252))
-		require.NoError(w, errorOf(a.Check(w.ctx(), mayHaveMany, "", w.slot(252))))
 		var filings sync.WaitGroup
 		for i := 300; i < 310; i++ { // It has heard of no other filing, and has room for three.
 			filings.Go(func() { _, _, _ = b.File(w.asked(), mayHaveMany, fmt.Sprint(i), w.slot(i)) })
 		}
 		filings.Wait()
-		require.Equal(w, 252, flightsAt(a), "it cannot see their drafts saved")
-
-		b.Kill()
-		w.wait(41 * time.Second)
-		for i := 252; i < 256; i++ {
-			w.file(a, mayHaveMany, fmt.Sprint(i), w.slot(i))
-		}
+		require.Equal(w, 256, flightsAt(a), "it cannot see their drafts saved")
 		w.refused(403, a, mayHaveMany, "256", w.slot(256))
 	})
 }
