@@ -3,8 +3,6 @@ package provider_test
 // These tests show bugs that are still open. Each has a row in the manual.
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -12,8 +10,6 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/backup"
-	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/undone"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -116,41 +112,4 @@ func TestKnownIssueARestoreGuessesWhetherACustodianDeclaredAgain(t *testing.T) {
 		flagged = w.listedUndone(b)
 	})
 	known.Issue(t, !flagged, "a declaration that was made again, at the cursor of the lost one, reads as undone")
-}
-
-func TestKnownIssueARestoreThatIsCutAtItsEndLeavesADroneNoPass(t *testing.T) {
-	var stranded bool
-	for writes, cut := 0, true; cut; writes++ {
-		inPool(t, options{}, func(w world) {
-			a := w.Node("alpha-1")
-			_, f := w.leak(a)
-			saved := w.backUp(a)
-			w.foundBook(a)
-			w.wait(time.Second)
-			report := func() error {
-				return errorOf(w.Node("bravo-1").Reports.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(inBravo)))
-			}
-			require.NoError(w, report())
-
-			left := writes
-			a.BookLog.Intercept(func([]byte) providertest.Fate {
-				if left--; left < 0 {
-					return providertest.Shed
-				}
-				return providertest.Deliver
-			})
-			_, err := w.tryRestore(a, saved)
-			a.BookLog.Intercept(nil)
-			if cut = err != nil; !cut {
-				return
-			}
-			require.ErrorIs(w, err, backup.ErrCutShort)
-			w.wait(10 * time.Second)
-			if err := report(); err != nil {
-				w.fails(http.StatusUnauthorized, err)
-				stranded = stranded || errors.Is(a.Backups.Use(w.ctx()), backup.ErrClosed)
-			}
-		})
-	}
-	known.Issue(t, !stranded, "the old pass gets 401, and the book that would give the new one is closed")
 }

@@ -40,9 +40,9 @@ func TestADroneKeepsItsPlaceWhereverARestoreIsCut(t *testing.T) {
 			}
 			require.ErrorIs(w, err, backup.ErrCutShort)
 			w.wait(time.Second)
-			require.True(w, a.Backups.Closed())
 			if err := report(astray); err != nil {
 				w.fails(http.StatusUnauthorized, err)
+				require.False(w, a.Backups.Closed(), "the old pass is refused, and nobody could read the new one")
 				replaced = true
 			}
 			w.refused(http.StatusConflict, w.Node("charlie-1"), operator, "rival", w.request(astray))

@@ -100,8 +100,6 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 	return value, true, err
 }
 
-func (r restorer) Unfinished() []string { return r.seals.Unfinished() }
+func (r restorer) OrderPasses() []book.Put { return r.seals.OrderAll() }
 
-func (r restorer) ReplacePasses(ctx context.Context, stillFilling book.Condition) error {
-	return r.seals.ReplacePasses(ctx, stillFilling)
-}
+func (r restorer) ReplacePasses(ctx context.Context) error { return r.seals.FinishAll(ctx) }

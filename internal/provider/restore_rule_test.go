@@ -56,7 +56,7 @@ func (w world) callersRecords(n *node) map[string]string {
 	return all
 }
 
-func TestARestoreThatIsCutAtAnyWriteLeavesTheBookClosedAndBeginsAgain(t *testing.T) {
+func TestARestoreThatIsCutAtAnyWriteIsAllOrNothingAndBeginsAgain(t *testing.T) {
 	for writes, cut := 0, true; cut; writes++ {
 		inPool(t, options{}, func(w world) {
 			a := w.Node("alpha-1")
@@ -75,7 +75,8 @@ func TestARestoreThatIsCutAtAnyWriteLeavesTheBookClosedAndBeginsAgain(t *testing
 			w.foundBook(a)
 			w.wait(time.Second)
 
-			left := writes
+			seal := func() uint64 { return a.Index.Get(stolen.Entry.ID).Seal }
+			left, before := writes, seal()
 			a.BookLog.Intercept(func([]byte) providertest.Fate {
 				if left--; left < 0 {
 					return providertest.Shed
@@ -92,9 +93,15 @@ func TestARestoreThatIsCutAtAnyWriteLeavesTheBookClosedAndBeginsAgain(t *testing
 			a.Kill()
 			a.Restart(t)
 			w.wait(time.Minute) // No duty may judge a part of a book.
-			require.True(w, a.Backups.Closed())
-			require.ErrorIs(w, a.Backups.Use(w.ctx()), backup.ErrClosed)
-			w.fails(503, a.AdmitConstraint(w.ctx(), "anyone"))
+			if a.Backups.Closed() {
+				require.Equal(w, before, seal(), "its drone keeps its pass")
+				require.ErrorIs(w, a.Backups.Use(w.ctx()), backup.ErrClosed)
+				w.fails(503, a.AdmitConstraint(w.ctx(), "anyone"))
+			} else {
+				require.NotEqual(w, before, seal(), "the duty has finished it")
+				require.True(w, w.restore(a, other).Repeated)
+				require.NoError(w, errorOf(a.Flight(w.ctx(), operator, "only-in-the-other")))
+			}
 
 			w.restore(a, first)
 			require.False(w, a.Backups.Closed())
@@ -223,15 +230,20 @@ func TestNoPassOutlivesARestoreWhateverTheLostBooksKnew(t *testing.T) {
 	})
 }
 
-func TestARestoreStaysClosedUntilThePoolHasReplacedThePasses(t *testing.T) {
+func TestARestoreSucceedsOnlyOnceThePoolHasReplacedThePasses(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		w.leak(a)
+		_, stolen := w.leak(a)
 		saved := w.backUp(a)
 		w.foundBook(a)
 		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Shed)))
-		require.ErrorIs(w, errorOf(w.tryRestore(a, saved)), backup.ErrCutShort)
-		require.True(w, a.Backups.Closed())
+		for range 2 {
+			require.ErrorIs(w, errorOf(w.tryRestore(a, saved)), backup.ErrCutShort)
+		}
+		a.IndexLog.Intercept(nil)
+		w.wait(5 * time.Second)
+		w.fails(401, w.endAtRival(stolen))
+		require.Equal(w, []string{"emergency", "operator", "provider"}, w.restore(a, saved).Retired)
 	})
 }
 

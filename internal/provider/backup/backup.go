@@ -77,15 +77,15 @@ type Provider interface {
 
 	// Spared returns the prefixes of the records that outlast a restore.
 	Spared() []string
-	// Unfinished returns the prefixes of the records from which ReplacePasses goes on, after a restore that was cut short.
-	Unfinished() []string
 	// Recognise refuses a backup that is not this provider's. Otherwise it returns the
 	// function that builds the provider's part of the transaction which opens the book.
 	Recognise(Source) (opening func() (book.Txn, error), err error)
 	// Distrust returns a backup's record as the book is to have it, or false if it is to be left out.
 	Distrust(key string, value []byte) (_ []byte, keep bool, _ error)
-	// ReplacePasses gives every flight a new pass and end secret. It begins only if the condition holds.
-	ReplacePasses(context.Context, book.Condition) error
+	// OrderPasses returns the records that order a new pass and end secret for every flight. A duty carries that out.
+	OrderPasses() []book.Put
+	// ReplacePasses returns once the book has no such order left.
+	ReplacePasses(context.Context) error
 	// Describe adds to the answer of a restore what its administrator must do or check.
 	Describe(*client.Restored)
 }

@@ -28,7 +28,8 @@ const (
 )
 
 var (
-	// ErrCutShort means that a restore began and may not have ended. If it has not, the book stays closed.
+	// ErrCutShort means that a restore began and may not have ended.
+	// Either the book is closed and no pass has been replaced, or it is open and goes on replacing them.
 	ErrCutShort = errors.New("the restore was cut short")
 	// ErrOvertaken means that another restore has begun since this one did.
 	ErrOvertaken = errors.New("another restore has begun, and takes this one's place")
@@ -81,20 +82,15 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 	case was.Digest == digest:
 		done := was.Done
 		done.Repeated = true
-		k.provider.Describe(&done)
-		return done, nil
+		return k.finish(ctx, was.Attempt, done)
 	case was.Stage == used:
 		return client.Restored{}, k.refuseInUse(ctx, source, was)
 	case was.Attempt != found.Attempt:
 		return client.Restored{}, ErrOvertaken
 	}
 	r := &restore{Keeper: k, source: source, own: state{Stage: filling, Attempt: rand.Text()}}
-	spared := append(k.provider.Spared(), records.StepPrefix)
-	if was.Stage == filling {
-		spared = append(spared, k.provider.Unfinished()...)
-	}
 	err = k.book.Do(ctx, book.Txn{
-		Conditions: []book.Condition{was.unchanged()}, DeleteRanges: outside(spared),
+		Conditions: []book.Condition{was.unchanged()}, DeleteRanges: outside(append(k.provider.Spared(), records.StepPrefix)),
 		Puts: []book.Put{r.own.put(), k.provider.Event(client.EventRestore, "uploaded from "+from)},
 	})
 	if errors.Is(err, book.ErrCondition) && k.state.Load().Stage == used {
@@ -102,9 +98,6 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 	}
 	if err == nil {
 		err = r.fill(ctx, flights)
-	}
-	if err == nil {
-		err = k.provider.ReplacePasses(ctx, r.own.unchanged())
 	}
 	if err == nil {
 		err = r.open(ctx, digest, opening)
@@ -115,8 +108,20 @@ func (k *Keeper) restore(ctx context.Context, from string, source Source, found 
 	case err != nil:
 		return client.Restored{}, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
-	k.provider.Describe(&r.done)
-	return r.done, nil
+	return k.finish(ctx, r.own.Attempt, r.done)
+}
+
+// finish answers for an attempt that has opened the book, once no old pass works.
+// The administrator makes credentials only then, so nobody reads a pass that is about to be replaced.
+func (k *Keeper) finish(ctx context.Context, attempt string, done client.Restored) (client.Restored, error) {
+	if err := k.provider.ReplacePasses(ctx); err != nil {
+		return client.Restored{}, fmt.Errorf("%w: %w", ErrCutShort, err)
+	}
+	if k.state.Load().Attempt != attempt { // The other restore has erased this one's order.
+		return client.Restored{}, ErrOvertaken
+	}
+	k.provider.Describe(&done)
+	return done, nil
 }
 
 // digestOf names a backup by its records. It refuses one that was taken while a restore was filling the book.
@@ -214,7 +219,7 @@ func (r *restore) flush(ctx context.Context) error {
 	return r.book.Do(ctx, txn)
 }
 
-// open is the last step. It builds its transaction again if one of the provider's conditions fails.
+// open opens the book and orders new passes, in one write. It builds its transaction again if one of the provider's conditions fails.
 func (r *restore) open(ctx context.Context, digest string, opening func() (book.Txn, error)) error {
 	for {
 		txn, err := opening()
@@ -224,6 +229,7 @@ func (r *restore) open(ctx context.Context, digest string, opening func() (book.
 		opened := state{Stage: unused, Attempt: r.own.Attempt, Digest: digest, Done: r.done}
 		txn.Conditions = append([]book.Condition{r.own.unchanged()}, txn.Conditions...)
 		txn.Puts = append(txn.Puts, opened.put(), feed.NoteRestore(r.index.Position()))
+		txn.Puts = append(txn.Puts, r.provider.OrderPasses()...)
 		err = r.book.Do(ctx, txn)
 		if failed, _ := errors.AsType[*book.ConditionError](err); failed == nil || failed.Index == 0 {
 			return err

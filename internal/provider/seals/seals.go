@@ -192,7 +192,7 @@ func (k *Keeper) Duty() attempts.Step {
 
 // First returns the seal for a new flight. If it did not name a pending order, that would not end while the operator kept filing.
 func (k *Keeper) First(operator string, id index.ID) (uint64, error) {
-	nonce, pending, err := k.book.Get(resealPrefix + everyOperator) // A fork can bring that back after its restore has ended.
+	nonce, pending, err := k.book.Get(resealPrefix + everyOperator)
 	if !pending && err == nil && covers(access.EveryLogin, operator) {
 		nonce, pending, err = k.book.Get(resealPrefix + access.EveryLogin)
 	}
