@@ -120,6 +120,8 @@ func (r *Replica) onStream(from string, conn net.Conn) {
 		return
 	}
 	switch mender, u := r.mender.Load(), r.current.Load(); {
+	case q.Petition != nil:
+		err = sendReport(s, r.carry(q.Petition))
 	case mender != nil && q.Snapshot:
 		err = mender.SendSnapshot(s, q)
 	case mender != nil:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 // namings counts the lines in which a book's leader says that the pool has named its holders.
@@ -37,5 +38,32 @@ func TestABookNamesItsHoldersAgainUnderANewRoster(t *testing.T) {
 		before := named.Load()
 		pool.SetSaved(&replica.Roster{Version: 3, Parties: pool.g.roster.Parties})
 		require.Eventually(t, func() bool { return named.Load() > before }, time.Minute, 10*time.Millisecond)
+	})
+}
+
+func TestASiblingCarriesThePetitionOfARebootedNodeThatHasNoPool(t *testing.T) {
+	pool := newGroup(t, 1, 1).members["a0"]
+	t.Run("book", func(t *testing.T) {
+		witnesses := map[string]*replica.Witness{"a0": {}, "b0": {}, "c0": {}}
+		g := newGroup(t, 3, 1, func(c *replica.Config) { c.Trusted, c.Witness = true, witnesses[c.Node] })
+		a, b, c := g.members["a0"], g.members["b0"], g.members["c0"]
+		var serving sync.WaitGroup
+		serving.Go(func() { witnesses["a0"].Serve(t.Context(), pool.Replica, a.Replica) })
+		t.Cleanup(serving.Wait)
+		b.SetFit(false) // Only a0 can name holders, so the others must not lead.
+		c.SetFit(false)
+		for _, m := range g.members {
+			m.await("the pool names it", func(s replica.Status) bool { return s.Holder })
+		}
+
+		require.NoError(t, c.Close())
+		a.write([]byte("before"))
+		require.NoError(t, b.Close())
+		require.NoError(t, disk.RemoveMark(b.dir))
+		b.start()
+		b.SetFit(false)
+		a.write([]byte("after"))
+		b.requireSees("before", "after")
+		c.start()
 	})
 }

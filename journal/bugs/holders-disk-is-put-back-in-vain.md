@@ -1,6 +1,4 @@
-# A holder's latest disk is put back in vain
-
-This is still open.
+# A holder's latest disk was put back in vain
 
 **Found by** independent testing of [the manual's steps](../../docs/design/holders.md#when-every-holder-has-lost-its-disk).
 
@@ -8,12 +6,14 @@ This is still open.
 
 **Cause.** The run on the empty disk leaves a mark of another log. `proveState` takes that as a sign that the true disk may lack entries, and notes so on that disk. A book [waits](book-resumes-from-a-dropped-node.md) while every holder has that note.
 
-**Workaround.** Reboot before the node starts on the true disk, which removes the mark. The manual's step now says so.
-
 **Attempts.** The first ignored the mark of another log if that log was empty. The book still waited.
 
 The second ignored every mark of another log, and the test passed. But when an older copy was put back in place of the latest, the book resumed without an answered write, and raised no alarm. Without the change it waits there. The run on the empty disk has overwritten the only mark that tells those two disks apart. A reboot before the older copy is put back has the same effect today, so the manual's step is only for a disk that is known to be the latest.
 
-**Why it is open.** The bug only makes a book wait, and the second attempt would lose writes. A mark that kept the earlier log's last write beside the new log's could prove the true disk. That changes the mark's format and the proof at a start, and is a fix left to try.
+A third kept the earlier log's hash in the mark while the new log was empty. It was dropped unrun, since it has the first one's fault: the empty disk can fill from the node that was down. It also had no answer for the commonest case, in which the volume is missing after a boot and there is no earlier hash.
 
-**Test.** `TestKnownIssueAHoldersLatestDiskIsPutBackInVain`, and `TestAHoldersLatestDiskEndsTheWaitAfterAReboot` for the manual's step.
+**Fix.** A node promises nothing while it lacks entries and has no member id. Until it has one or has caught up, its mark keeps the hash that it had at the start, or zeros if there was no mark. A disk of another series that ends in that hash has lost no entry, and zeros show nothing either way. Such a disk is still unproved, and votes only after a recovery. So the node is then just where a reboot would have left it, which the models already allow, and an older copy is still caught if the mark knew better.
+
+The mark keeps its size and format. An earlier release reads the kept hash as another log's, and waits as before.
+
+**Test.** `TestAHoldersLatestDiskEndsTheWait`, with a reboot before, after or never, and with an older copy.

@@ -37,6 +37,8 @@ type holders struct {
 
 	asked *wire.Petition // under way, or nil
 	askAt time.Duration  // when the next may go
+	// carriedAt is when siblings were last offered as carriers of a petition.
+	carriedAt time.Duration
 	// flowedAt is when a commit last did not wait for a holder, or rose to flowedTo.
 	flowedAt time.Duration
 	flowedTo uint64
@@ -168,6 +170,16 @@ func (hd *holders) mayAsk() bool { return hd.asked == nil && hd.now >= hd.askAt 
 
 func (hd *holders) ask(p *wire.Petition) {
 	hd.asked, hd.askAt, hd.out.Petition = p, hd.now+hd.timing.heartbeat, p
+	hd.out.Carriers = nil
+	// A leader names holders only through its own copy of the pool, which tells it when an answer has been undone.
+	if p.Serial != 0 || !hd.every(&hd.carriedAt, hd.timing.timeout) {
+		return
+	}
+	for _, sibling := range hd.peers.list {
+		if sibling.status != nil && hd.alive(sibling) {
+			hd.out.Carriers = append(hd.out.Carriers, sibling.name)
+		}
+	}
 }
 
 // onAnswer takes what the pool held just after this node's petition. That is nil if

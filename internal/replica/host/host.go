@@ -53,6 +53,9 @@ type Host struct {
 	lastWrite writeID
 	// syncedMark is the mark as of the last synced write.
 	syncedMark []byte
+	// endAtStart is the hash that the mark had at the start, and keepsEnd says that it still has it.
+	endAtStart []byte
+	keepsEnd   bool
 	saver      saver
 	panics     panics
 

@@ -27,15 +27,32 @@ type writeID struct{ series, serial uint64 }
 
 const writeIDBytes, serialBytes = 16, 8
 
-// mark returns the id, and then the hash that ends the log if the log has it. A disk
-// that is behind the id but ends in that hash has lost its vote, and no entry.
-func (s writeID) mark(head disk.Head) []byte {
-	b := make([]byte, 0, writeIDBytes+len(head.Chain)+serialBytes)
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.series), s.serial)
-	if head.Chain == (disk.Head{}).Chain {
-		return b
+// mark returns the id, and then the hash that ends the log, which is empty if the log lacks it.
+// A disk that does not match the id but ends in that hash has lost its vote, and no entry.
+func (s writeID) mark(end []byte) []byte {
+	b := make([]byte, 0, writeIDBytes+len(end)+serialBytes)
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.series), s.serial), end...)
+}
+
+// noEnd stands for that hash if the node has promised nothing since its machine booted.
+var noEnd = make([]byte, len(disk.Head{}.Chain))
+
+func endOf(head disk.Head) []byte {
+	if bytes.Equal(head.Chain[:], noEnd) {
+		return nil
 	}
-	return append(b, head.Chain[:]...)
+	return head.Chain[:]
+}
+
+// endToMark returns the hash for the mark.
+//
+// A node that starts with its volume not mounted fills an empty log, and its true disk may then be put back.
+// It promises nothing while it lacks entries and has no member id. So until then the mark keeps the hash that it had.
+func (h *Host) endToMark(state *wire.State) []byte {
+	if h.keepsEnd = h.keepsEnd && state.Member == 0 && h.Partial(); h.keepsEnd {
+		return h.endAtStart
+	}
+	return endOf(h.store.Head())
 }
 
 // splitMark separates the serial of the last write, which follows the rest of a mark while that write is not synced.
@@ -66,14 +83,18 @@ func (h *Host) proveState() (state *wire.State, lacking bool, err error) {
 		return nil, false, err
 	}
 	h.lastWrite, lacking = writeID{series: state.Series, serial: state.Serial}, h.Partial()
-	if mark, related, behind := markAgainst(h.Mark, state); !related || behind {
-		head := h.store.Head()
-		sameLog := related && bytes.Equal(mark[writeIDBytes:], head.Chain[:])
+	mark, related, behind := markAgainst(h.Mark, state)
+	h.endAtStart, h.keepsEnd = noEnd, true
+	if len(mark) >= writeIDBytes {
+		h.endAtStart = mark[writeIDBytes:]
+	}
+	if !related || behind {
+		sameLog := len(h.endAtStart) > 0 && bytes.Equal(h.endAtStart, endOf(h.store.Head()))
 		if behind && !sameLog && h.store.CutTail() {
 			return nil, false, fmt.Errorf("%w: the last records in %s look torn, but the mark shows that they were synced", disk.ErrCorrupt, h.Dir)
 		}
 		h.lastWrite, state.Member, state.SoundIn = writeID{series: h.Rand.Uint64() | 1}, 0, 0
-		if len(mark) > 0 && !sameLog { // The mark does not merely lack proof: it shows that entries may be lost.
+		if promised := behind || !bytes.Equal(h.endAtStart, noEnd); promised && !sameLog { // The mark does not merely lack proof: it shows that entries may be lost.
 			lacking = true
 			if err := h.store.SetDamaged(true); err != nil {
 				return nil, false, err
@@ -107,7 +128,7 @@ func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error 
 		return err
 	}
 	if sync {
-		h.syncedMark = h.lastWrite.mark(h.store.Head())
+		h.syncedMark = h.lastWrite.mark(h.endToMark(state))
 		h.Mark.Store(h.syncedMark)
 	} else if h.syncedMark != nil {
 		h.Mark.Store(binary.BigEndian.AppendUint64(h.syncedMark, h.lastWrite.serial))

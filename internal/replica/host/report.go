@@ -33,6 +33,8 @@ type Question struct {
 	Through uint64
 	// Panicked asks what became of this entry.
 	Panicked ledger.Point
+	// Petition asks a book's node to take this command to the pool.
+	Petition []byte `json:",omitempty"`
 }
 
 // Report is what a peer says of its copy of the log.
@@ -48,7 +50,9 @@ type Report struct {
 	Last     uint64
 	Snapshot ledger.Point // of its snapshot, if it has one
 	Fate     fate
-	Entries  []disk.Entry `json:"-"` // They follow it, one at a time, newest first.
+	// Holding is the pool's encoded answer to a Petition, which names its party. It is empty if there was none.
+	Holding []byte       `json:",omitempty"`
+	Entries []disk.Entry `json:"-"` // They follow it, one at a time, newest first.
 }
 
 // Peers is how a node reaches the others.

@@ -39,16 +39,21 @@ func PetitionCommand(p *wire.Petition) []byte { return append([]byte(petitionTag
 // petition is such a command, prepared. It is empty if that was malformed.
 type petition struct{ *wire.Petition }
 
-func (l *Ledger) prepareCommand(party string, command []byte) any {
+// PetitionIn returns the petition in a command, or nil.
+func PetitionIn(command []byte) *wire.Petition {
 	data, tagged := bytes.CutPrefix(command, []byte(petitionTag))
-	if !tagged {
+	p := &wire.Petition{}
+	if !tagged || len(data) > maxPetitionBytes || p.UnmarshalVT(data) != nil || len(p.Holders) > BookSeats {
+		return nil
+	}
+	return p
+}
+
+func (l *Ledger) prepareCommand(party string, command []byte) any {
+	if !bytes.HasPrefix(command, []byte(petitionTag)) {
 		return l.machine.Prepare(party, command)
 	}
-	p := &wire.Petition{}
-	if len(data) > maxPetitionBytes || p.UnmarshalVT(data) != nil || len(p.Holders) > BookSeats {
-		return petition{}
-	}
-	return petition{p}
+	return petition{PetitionIn(command)}
 }
 
 func (l *Ledger) applyCommand(party string, prepared any) any {

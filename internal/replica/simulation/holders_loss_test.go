@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestABookThatLosesBothHoldersWaitsForAnAdministrator(t *testing.T) {
@@ -85,34 +83,43 @@ func TestABookWithNoHoldersThatLosesTwoDisksWaitsForAnAdministrator(t *testing.T
 	require.Positive(t, w.witness.losses)
 }
 
-// servesOncePutBack starts both holders on empty disks, and then gives one its latest disk again.
-func servesOncePutBack(t *testing.T, reboots bool) bool {
-	w, a, b, c := newBook(t)
-	c.crash(false)
-	w.requireHolders(a, b)
-	w.requireAnswer(a)
-	w.cutPower()
-	w.run(time.Second)
-	latest := a.copyDisk(true)
-	w.judge.beyondBudget = true
-	a.wipe()
-	b.wipe()
-	w.startAll()
-	require.False(t, w.serves(c))
-	require.Contains(t, a.status().Waiting, "--accept-loss")
+// Both holders start on empty disks, and one then gets its latest disk again, or an older copy.
+func TestAHoldersLatestDiskEndsTheWait(t *testing.T) {
+	for name, c := range map[string]struct{ rebootsBefore, rebootsAfter, older bool }{
+		"its volume was not mounted at a boot": {rebootsBefore: true},
+		"with no reboot":                       {},
+		"after a reboot":                       {rebootsBefore: true, rebootsAfter: true},
+		"the mark shows an older copy":         {older: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, third := newBook(t)
+			third.crash(false)
+			w.requireHolders(a, b)
+			w.requireAnswer(a)
+			putBack := a.copyDisk(true)
+			w.requireAnswer(a)
+			a.crash(c.rebootsBefore)
+			b.crash(c.rebootsBefore)
+			third.crash(c.rebootsBefore)
+			w.run(time.Second)
+			if !c.older {
+				putBack = a.copyDisk(true)
+			}
+			w.judge.beyondBudget = true
+			a.wipe()
+			b.wipe()
+			for range 2 {
+				a.crash(false)
+				w.startAll()
+				require.False(t, w.serves(third))
+				require.Contains(t, a.status().Waiting, "--accept-loss")
+			}
 
-	a.crash(reboots)
-	a.fs = latest
-	a.start()
-	serves := w.serves(c)
-	require.Zero(t, w.witness.losses)
-	return serves
-}
-
-func TestAHoldersLatestDiskEndsTheWaitAfterAReboot(t *testing.T) {
-	require.True(t, servesOncePutBack(t, true))
-}
-
-func TestKnownIssueAHoldersLatestDiskIsPutBackInVain(t *testing.T) {
-	known.Issue(t, servesOncePutBack(t, false), "the book still waits, although a holder has every write")
+			a.crash(c.rebootsAfter)
+			a.fs = putBack
+			a.start()
+			require.Equal(t, !c.older, w.serves(third), w.describe())
+			require.Zero(t, w.witness.losses)
+		})
+	}
 }

@@ -389,3 +389,14 @@ func TestALeaderThatInheritsAMoveDoesNotNameTheNodeThatItUnseats(t *testing.T) {
 	a.start()
 	w.requireHolders(a, b, w.byName[c.party+"1"])
 }
+
+// A node that has stopped at a gate cannot ask the pool, which the cut stands for.
+func TestASiblingAsksThePoolForARebootedNodeThatIsLeftAtAGate(t *testing.T) {
+	w, a, b, c := newBook(t)
+	w.cutFromPool(b)
+	c.crash(true)
+	w.requireHolders(a, b)
+	b.crash(true)
+	b.start()
+	require.True(t, w.serves(a), w.describe())
+}

@@ -23,7 +23,7 @@ type witness struct {
 }
 
 // petition takes about as long as a clearance. While links lose messages it may fail, and land seconds later or never.
-func (n *node) petition(p *wire.Petition) {
+func (n *node) petition(p *wire.Petition, carriers []string) {
 	w, asker := n.w, n.process
 	answer := func(after time.Duration, h *wire.Holding) {
 		if n.process == asker {
@@ -36,9 +36,13 @@ func (n *node) petition(p *wire.Petition) {
 		w.logf("%s petitions %v, and the pool holds %v", n.name, p, w.witness.holding)
 		w.checkHolders(0)
 	}
+	carries := func(name string) bool {
+		sibling := w.byName[name]
+		return !sibling.silent() && !w.witness.cutOff[sibling] && !w.cut[[2]*node{n, sibling}] && !w.cut[[2]*node{sibling, n}]
+	}
 	switch {
 	case p == nil:
-	case w.witness.cutOff[n]:
+	case w.witness.cutOff[n] && !slices.ContainsFunc(carriers, carries):
 		answer(time.Millisecond, nil)
 	case w.percent(3 * w.lossPercent):
 		if answer(w.upTo(time.Second), nil); w.percent(70) {

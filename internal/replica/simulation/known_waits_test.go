@@ -31,14 +31,3 @@ func TestKnownIssueABookWaitsForItsOnlyOtherHolder(t *testing.T) {
 	clear(w.cut)
 	known.Issue(t, w.serves(c), "two nodes with whole disks wait for the third")
 }
-
-// A node that has stopped at a gate cannot ask the pool, which the cut stands for.
-func TestKnownIssueABookWaitsForARebootedNodeThatIsLeftAtAGate(t *testing.T) {
-	w, a, b, c := newBook(t)
-	w.cutFromPool(b)
-	c.crash(true)
-	w.requireHolders(a, b)
-	b.crash(true)
-	b.start()
-	known.Issue(t, w.serves(a), "the book waits, although one of its two holders reaches the pool")
-}
