@@ -126,3 +126,16 @@ No fault was found in the details, which 200 seeds of `TestAFlightHasItsOwnDetai
 ## What is left
 
 The credential's round stays ahead of the pool, since a write cannot be taken back. [The ways round that](issued-credentials.md) need a clock, or tell rivals of revocations. That round also waits until any write that is under way in the book has been synced, though hardly any concerns access. If a change of access were answered only once a majority had applied it, the round could ask what a sibling has applied, and wait for no disk. That was not built.
+
+## A hold beside the draft
+
+[On separate machines](where-the-time-goes.md), where a provider's nodes are 2 ms apart, the slowest hundredth of filings at scale 1 waited 19 ms for the book, and under 1 ms for anything but the pool. A small operator files less often than a standing hold lasts, so by estimate one filing in forty waited for three rounds in a row: the credential, the hold and the draft. That is more than one in a hundred, so it set the p99.
+
+| Option | Result |
+|---|---|
+| Ask for the hold beside the credential's round | It leaves two writes in a row, and saves only the cheaper round. Not built |
+| Keep standing holds for longer | A dead node's hold would count for longer. Not built |
+| Check the credential beside the draft too | It would save one more round for a new flight. But the first seal names the latest revocation, and must be made from a fresh book. Not built |
+| **Send the draft, and then take the hold** | Chosen. A filing is first weighed, which writes nothing and gives nearly every refusal. Both writes then share an append or follow at once |
+
+`TestTheRoundsThatAClearanceWaitsFor` pins an operator's first plan at one write of the book, where it had two. The price is a wasted draft for a filing that loses a race for the last room under a limit.

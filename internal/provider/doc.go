@@ -16,8 +16,8 @@
 //  1. It derives the reservation's id from the operator's name for the flight, and a
 //     fingerprint from the request, both with the provider's secret (package secret). Every
 //     sibling derives the same, so a repeat is recognised at any of them.
-//  2. It counts the plan against the operator's limits (package usage). That waits for the book
-//     only near a limit, or if the operator has filed nothing at this node of late.
+//  2. It counts the plan against the operator's limits (package usage). That takes a write of the book only near
+//     a limit, or if the operator has filed nothing at this node of late. The write goes beside the next step's.
 //  3. It makes an attempt. It saves the flight's name and details in the book as a draft (package records).
 //     Only a change that keeps the details does not wait for that (details.go). It then looks up in its own copy
 //     of the index the tokens of all that the plan overlaps, and proposes a commit with them to the pool's

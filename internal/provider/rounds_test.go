@@ -74,7 +74,7 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 					return guard.Check(w.ctx(), f, true)
 				})
 			}
-			file(least+2*bookWrite, "an operator's first plan", "first", w.request(0.01))
+			file(least+bookWrite, "an operator's first plan", "first", w.request(0.01))
 			plan := w.request(0.02)
 			file(least+bookWrite, "a new plan", "f", plan)
 			file(least, "its repeat", "f", plan)

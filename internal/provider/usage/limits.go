@@ -13,24 +13,33 @@ import (
 
 // This file refuses a filing that would take its operator past a limit, or whose operator is suspended.
 
-// CountFiling counts a filing against its operator's limits until release is called, or
-// refuses it. It may take the operator no further past a limit than it already is.
-func (m *Meter) CountFiling(ctx context.Context, c access.Caller, id index.ID, priority, detailsBytes int, plans ...*geo.Plan) (release func(), err error) {
-	return m.countWithin(ctx, c, c.Limits, id, priority, detailsBytes, plans)
+// Hold counts a filing that has been weighed against its operator's limits until release is called, or refuses it.
+// The filing may then take the operator no further past a limit than it already is. Hold may wait for a write of the book.
+type Hold func(context.Context) (release func(), err error)
+
+// WeighFiling refuses a filing by what its operator holds already, and writes nothing.
+// Otherwise it returns the filing's Hold, which must succeed before the filing is proposed.
+func (m *Meter) WeighFiling(ctx context.Context, c access.Caller, id index.ID, priority, detailsBytes int, plans ...*geo.Plan) (Hold, error) {
+	return m.weighWithin(ctx, c, c.Limits, id, priority, detailsBytes, plans)
 }
 
-// countWithin is CountFiling for a filing that only some of its caller's limits may bind.
-func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority, detailsBytes int, plans []*geo.Plan) (release func(), err error) {
+// weighWithin is WeighFiling for a filing that only some of its caller's limits may bind.
+func (m *Meter) weighWithin(ctx context.Context, c access.Caller, binding client.Limits, id index.ID, priority, detailsBytes int, plans []*geo.Plan) (Hold, error) {
 	isSpared := binding != c.Limits
 	c.Limits = binding
 	asked, err := m.weighFiling(ctx, c, id, priority, plans)
 	if err != nil {
 		return nil, err
-	} else if c.Limits == (client.Limits{}) {
-		return func() {}, nil
 	}
 	if asked.filed > 0 {
 		asked.filed += int64(detailsBytes)
+	}
+	return func(ctx context.Context) (func(), error) { return m.hold(ctx, c, id, priority, asked, isSpared) }, nil
+}
+
+func (m *Meter) hold(ctx context.Context, c access.Caller, id index.ID, priority int, asked share, isSpared bool) (release func(), err error) {
+	if c.Limits == (client.Limits{}) {
+		return func() {}, nil
 	}
 	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
 	if err := m.proposer.AwaitPresent(ctx); err != nil {
@@ -45,7 +54,7 @@ func (m *Meter) countWithin(ctx context.Context, c access.Caller, binding client
 	return m.takeHold(ctx, c, id, priority, asked)
 }
 
-// CheckFiling is a dry run of CountFiling.
+// CheckFiling is a dry run of WeighFiling and its Hold.
 func (m *Meter) CheckFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans ...*geo.Plan) error {
 	asked, err := m.weighFiling(ctx, c, id, priority, plans)
 	if err != nil || asked == (share{}) {

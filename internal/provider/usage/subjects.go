@@ -72,7 +72,11 @@ func (m *Meter) countIntent(ctx context.Context, c access.Caller, binding client
 		id = index.ID(uuid.New()) // The write is granted only if that entry has gone, and then it is a new one.
 	}
 	c.Limits.FiledMiBPerDay, binding.FiledMiBPerDay = 0, 0 // The book keeps nothing of an intent.
-	return m.countWithin(ctx, c, binding, id, priority, 0, []*geo.Plan{plan})
+	hold, err := m.weighWithin(ctx, c, binding, id, priority, 0, []*geo.Plan{plan})
+	if err != nil {
+		return nil, err
+	}
+	return hold(ctx)
 }
 
 // OperatorOfIntent returns the operator of one of this provider's standard intents, or "".
