@@ -170,3 +170,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"
+
+      - alert: AirpactBackupOld
+        # Each node ships its own backup, and a restore takes the latest.
+        expr: min by (job) (airpact_backup_age_seconds) > 10
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No node has shipped a backup of the last 10 s"
+
+      - alert: AirpactBackupFailing
+        # The last case is a node that ships nothing while its siblings do, as one that was added later.
+        expr: >
+          airpact_backup_age_seconds > 10
+          or max without (step) (airpact_backup_failing) == 1
+          or (max by (job, instance) (airpact_build_info) and on (job) airpact_backup_age_seconds
+            unless on (job, instance) airpact_backup_age_seconds)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not ship its backup, or cannot delete old ones"

@@ -95,3 +95,23 @@ tests:
           - {labels: '{alertname="AirpactSlowClearance"}', value: 1}
           - {labels: '{alertname="AirpactWaiting"}', value: 1}
           - {labels: '{alertname="AirpactZones"}', value: 1}
+
+  - name: one node ships no backup, a second cannot delete, and then the store goes down
+    interval: 1m
+    input_series:
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="index"}', values: 1+0x50}
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="book"}', values: 1+0x50}
+      - {series: 'airpact_build_info{job="airpact",instance="n1"}', values: 1+0x50}
+      - {series: 'airpact_build_info{job="airpact",instance="n3"}', values: 1+0x50}
+      - {series: 'airpact_backup_age_seconds{job="airpact",instance="n1"}', values: 2+0x24 60+60x25}
+      - {series: 'airpact_backup_age_seconds{job="airpact",instance="n2"}', values: 2+0x31 60+60x18}
+      - {series: 'airpact_backup_failing{job="airpact",instance="n2",step="prune"}', values: 0+0x4 1+0x45}
+    promql_expr_test:
+      - {eval_time: 14m, expr: *firing, exp_samples: []}
+      - {eval_time: 16m, expr: *firing, exp_samples: [{labels: '{alertname="AirpactBackupFailing"}', value: 1}]}
+      - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="AirpactBackupFailing"}', value: 2}]}
+      - eval_time: 41m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="AirpactBackupFailing"}', value: 3}
+          - {labels: '{alertname="AirpactBackupOld"}', value: 1}

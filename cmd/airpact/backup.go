@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/admin/successor"
 	"github.com/airpact/airpact/internal/base/durable"
+	backups "github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
@@ -132,7 +133,8 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 		if file, isFile := backup.(io.Closer); isFile {
 			defer file.Close()
 		}
-		if _, _, err := book.VerifyBackup(io.NewSectionReader(backup, 0, math.MaxInt64)); err != nil {
+		survey := backups.NewSurvey()
+		if _, err := book.ReadBackup(io.NewSectionReader(backup, 0, math.MaxInt64), survey.Read); err != nil {
 			return err
 		}
 		done, err := m.Restore(cmd.Context(), backup)
@@ -140,6 +142,7 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 			return err
 		}
 		describeRestore(cmd.OutOrStdout(), m, done)
+		describeReach(cmd.OutOrStdout(), survey.Reach())
 		return adviseConfirming(cmd.Context(), cmd.OutOrStdout(), m)
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/base/outlines"
+	"github.com/airpact/airpact/internal/provider/shipping"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/serve/console"
@@ -76,6 +77,9 @@ type Config struct {
 	// because that server learns where dispatchers look. Set it to one that you trust, or to a file
 	// of tiles. It gains only a background, which was not measured. See journal/console-dispatch.md.
 	StreetMap *console.Streets `json:"street_map,omitempty"`
+	// Backup names the store to which the node ships its book. With it, a provider that loses every disk loses at most 10 s of
+	// records. It is off because only the provider has a store and a key: set it in any pool that matters. See journal/shipped-backups.md.
+	Backup *shipping.Settings `json:"backup,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`

@@ -43,6 +43,8 @@ func (n *node) serveListings() {
 
 // listOwn returns as much as it could read, even if it fails.
 func (n *node) listOwn() (Listed, error) {
+	n.replaying.Lock()
+	defer n.replaying.Unlock()
 	committed, stored, err := ListIndex(n.options.Dir, n.config.Provider)
 	return committed.Later(stored), err
 }

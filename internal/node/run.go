@@ -98,6 +98,8 @@ type node struct {
 	freshCharter   atomic.Pointer[charter.Charter]
 	dropped        atomic.Pointer[replica.Alarm]
 
+	replaying sync.Mutex // a replay holds a second index in memory, and every sibling may ask for one at once
+
 	dismissedParting []string // the providers whose word of another pool does not count
 
 	mesh              *mesh.Mesh

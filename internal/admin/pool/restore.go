@@ -9,13 +9,10 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"path/filepath"
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
@@ -70,12 +67,12 @@ func (m *Member) replaceRetired(ctx context.Context, c *client.Client, role stri
 
 // EmptyBackup returns a backup with no records, for a provider that has no other.
 func (m *Member) EmptyBackup() (io.ReaderAt, error) {
-	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	owner, err := m.BookOwner()
 	if err != nil {
 		return nil, err
 	}
 	var empty bytes.Buffer
-	err = book.WriteEmptyBackup(&empty, backup.Owner(first.Pool, m.ID))
+	err = book.WriteEmptyBackup(&empty, owner)
 	return bytes.NewReader(empty.Bytes()), err
 }
 

@@ -8,6 +8,7 @@ const (
 	Mark            = 1
 	BookSnapshot    = 1
 	Backup          = 1
+	Shipment        = 1
 	Subscription    = 2
 	StandardRecords = 1
 	HistoryPage     = 1

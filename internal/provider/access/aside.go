@@ -85,6 +85,15 @@ func (a *aside) settled(era uint64) bool {
 	return (a.folder == "" || a.recalled.Load() == era) && len(a.cuts.names()) == 0
 }
 
+// MayShip reports whether the book is fit to be shipped as a backup. A book that has just been cut short still has
+// its old name, and would take the place of the backup that has what it lost. So it must first record the cut.
+func (g *Gate) MayShip() bool {
+	return !g.backups.Closed() && g.Unsettled() == nil && len(g.aside.cuts.names()) == 0
+}
+
+// Cuts returns the records of which the book gains one whenever its log is cut short.
+func (Restorer) Cuts() book.Range { return book.Prefix(cutPrefix) }
+
 // keepAside keeps the folder level with the book, until ctx ends and stop has been called.
 func (g *Gate) keepAside(ctx context.Context) (stop func()) {
 	a := &g.aside

@@ -11,6 +11,7 @@
 // that a restore can learn more of, since the index has moved on without the book (flights.go), or lacks
 // some of their changes (undone.go, successor.go). So a backup also lists what the provider holds there (listing.go).
 // Flights' details are all that a book in use takes from a backup (details.go).
+// One backup after another can be given as the changes between them (follow.go), for package shipping.
 package backup
 
 import (
@@ -74,6 +75,8 @@ type Provider interface {
 	Retention() time.Duration
 	// Event returns the record that tells the provider of a backup or a restore.
 	Event(kind, what string) book.Put
+	// Cuts returns the records of which the book gains one whenever its log is cut short.
+	Cuts() book.Range
 
 	// Spared returns the prefixes of the records that outlast a restore.
 	Spared() []string
@@ -116,7 +119,8 @@ func New(id string, provider Provider, x *index.Index, b *book.Book) (_ *Keeper,
 // Owner names a book in its backups, so that none is restored at another provider.
 func Owner(pool, provider string) string { return pool + "/" + provider }
 
-func (k *Keeper) owner() string { return Owner(k.index.Charter().Pool, k.id) }
+// Owner is that of this Keeper's book.
+func (k *Keeper) Owner() string { return Owner(k.index.Charter().Pool, k.id) }
 
 // Save writes every record of the book to w, once it has recorded where the request came from.
 // While the pool has no majority, it lists the index as this node last saw it, and as the provider's logs go on from there.
@@ -134,40 +138,16 @@ func (k *Keeper) save(ctx context.Context, from string, acceptLoss bool, w io.Wr
 	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}}); err != nil {
 		return err
 	}
-	freshen := func() error {
-		ctx, cancel := context.WithTimeout(ctx, poolPatience)
-		defer cancel()
-		return k.provider.Fresh(ctx)
+	read, err := k.beginExtras(ctx)
+	if err != nil {
+		return err
 	}
-	var stored *Listing
-	stale := freshen()
-	if stale != nil {
-		// An index that was emptied, or is far behind the book, would leave flights out.
-		archived, err := k.records.Watermark()
-		if err != nil || k.index.Cursor() < max(archived, 1) {
-			return stale
-		}
-		if stored, err = k.provider.Stored(ctx); err != nil && !acceptLoss {
+	if read.poolIsAway {
+		if read.stored, err = k.provider.Stored(ctx); err != nil && !acceptLoss {
 			return fail.New(http.StatusServiceUnavailable, "not_ready", "the pool is away, and %v", Unread(err))
 		}
 	}
-	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
-	before := List(k.index, k.id)
-	held := map[string][]byte{} // So are the steps that are on their way to the book.
-	k.addHeld(held)
-	return k.book.Backup(ctx, k.owner(), func() []book.Put {
-		if stale == nil {
-			_ = freshen() // If the pool has just stopped, this node's copy must do.
-		}
-		committed := List(k.index, k.id)
-		committed.keepFlightsOf(before)
-		k.addHeld(held)
-		extra := listingRecords(committed, stored)
-		for key, value := range held {
-			extra = append(extra, book.Put{Key: heldPrefix + key, Value: value})
-		}
-		return extra
-	}, w)
+	return k.book.Backup(ctx, k.Owner(), func() []book.Put { return k.finishExtras(ctx, read).all() }, w)
 }
 
 // Unread explains the refusal of a backup for which some nodes' logs could not be read.
@@ -176,15 +156,9 @@ func Unread(why error) error {
 		"Bring those nodes back. If their logs are lost for good, use 'airpact backup --accept-loss'", why)
 }
 
-func (k *Keeper) addHeld(into map[string][]byte) {
-	for _, step := range k.provider.HeldSteps() {
-		into[step.Key] = step.Value
-	}
-}
-
 // SaveStopped is Save for a book and listings that have been read from the folders of a provider's stopped nodes.
 func SaveStopped(owner string, b *book.Machine, committed, stored *Listing, w io.Writer) error {
-	return b.Backup(owner, func() []book.Put { return listingRecords(committed, stored) }, w)
+	return b.Backup(owner, newExtras(committed, stored, nil).all, w)
 }
 
 // outside returns the ranges of keys that have none of some prefixes.

@@ -53,6 +53,8 @@ type summary struct {
 	Seq    uint64          `json:"seq"`
 	Cursor uint64          `json:"cursor"`
 	Terms  []index.Closure `json:"terms,omitempty"`
+	// Reach is a time before which the backup has all that was acknowledged, or 0 if that is not known.
+	Reach int64 `json:"reach,omitzero"`
 }
 
 // Listing is all that a provider holds in an index at one point of its log. It does not change as that index goes on.
@@ -109,26 +111,23 @@ func (l *Listing) keepFlightsOf(earlier *Listing) {
 	}
 }
 
-// listingRecords returns a backup's records of its two listings. The stored one, which may be nil, counts only if it goes further.
-func listingRecords(committed, stored *Listing) []book.Put {
-	puts := committed.records("", nil)
-	if stored != nil && stored.Seq > committed.Seq {
-		puts = append(puts, stored.records(storedPrefix, committed.flights)...)
-	}
-	return puts
-}
-
-// records leaves out the versions of flights that are listed already.
-func (l *Listing) records(prefix string, listed map[index.ID]*index.Entry) (puts []book.Put) {
+// records leaves out the versions of flights and raw entries that are listed already.
+func (l *Listing) records(prefix string, listed *Listing) (puts []book.Put) {
 	add := func(key string, value []byte) { puts = append(puts, book.Put{Key: prefix + key, Value: value}) }
 	for id, e := range l.flights {
-		if value := e.Append(nil); listed[id] == nil || !bytes.Equal(value, listed[id].Append(nil)) {
+		was := listed.flights[id]
+		if was == e { // An entry never changes in place.
+			continue
+		}
+		if value := e.Append(nil); was == nil || !bytes.Equal(value, was.Append(nil)) {
 			add(entryPrefix+string(id[:]), value)
 		}
 	}
 	for id, raw := range l.raws {
-		value, _ := json.Marshal(raw) // It cannot fail.
-		add(rawPrefix+string(id[:]), value)
+		if raw != listed.raws[id] {
+			value, _ := json.Marshal(raw) // It cannot fail.
+			add(rawPrefix+string(id[:]), value)
+		}
 	}
 	if l.successions > 0 {
 		add(successionsKey, strconv.AppendUint(nil, uint64(l.successions), 10))
@@ -138,10 +137,25 @@ func (l *Listing) records(prefix string, listed map[index.ID]*index.Entry) (puts
 	return puts
 }
 
+// keysGoneSince returns those of an earlier listing's records that this one lacks.
+func (l *Listing) keysGoneSince(earlier *Listing) (keys []string) {
+	for id := range earlier.flights {
+		if l.flights[id] == nil {
+			keys = append(keys, entryPrefix+string(id[:]))
+		}
+	}
+	for id := range earlier.raws {
+		if _, stays := l.raws[id]; !stays {
+			keys = append(keys, rawPrefix+string(id[:]))
+		}
+	}
+	return keys
+}
+
 // MarshalBinary encodes a listing for a sibling.
 func (l *Listing) MarshalBinary() ([]byte, error) {
 	var encoded bytes.Buffer
-	err := gob.NewEncoder(&encoded).Encode(l.records("", nil))
+	err := gob.NewEncoder(&encoded).Encode(l.records("", &Listing{}))
 	return encoded.Bytes(), err
 }
 

@@ -41,7 +41,7 @@ func (k *Keeper) RestoreFile(ctx context.Context, from string, file io.Reader) (
 	if err != nil {
 		return client.Restored{}, err
 	}
-	source, err := k.book.OpenBackup(k.owner(), file)
+	source, err := k.book.OpenBackup(k.Owner(), file)
 	if err != nil {
 		return client.Restored{}, err
 	}
@@ -128,14 +128,21 @@ func (k *Keeper) finish(ctx context.Context, attempt string, done client.Restore
 func digestOf(source Source) (string, error) {
 	hash := sha256.New()
 	err := source.Each(func(key string, value []byte) error {
-		var s state
-		if key == stateKey && (json.Unmarshal(value, &s) != nil || s.closed()) {
-			return fmt.Errorf("%w: it was made during a restore", book.ErrBadBackup)
+		if err := refuseClosed(key, value); err != nil {
+			return err
 		}
 		_, err := fmt.Fprintf(hash, "%d %d %s%s", len(key), len(value), key, value)
 		return err
 	})
 	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func refuseClosed(key string, value []byte) error {
+	var s state
+	if key == stateKey && (json.Unmarshal(value, &s) != nil || s.closed()) {
+		return fmt.Errorf("%w: it was made during a restore", book.ErrBadBackup)
+	}
+	return nil
 }
 
 // restore is one attempt. Each of its writes fails unless the book's state is still own.

@@ -51,17 +51,25 @@ func WriteEmptyBackup(w io.Writer, owner string) error {
 
 // VerifyBackup reads a whole backup, and returns its owner and record count.
 func VerifyBackup(r io.Reader) (owner string, records int, err error) {
+	owner, err = ReadBackup(r, func(string, []byte) error { records++; return nil })
+	return owner, records, err
+}
+
+// ReadBackup is VerifyBackup for a caller that wants the records. A value is valid only during its visit.
+func ReadBackup(r io.Reader, visit func(key string, value []byte) error) (owner string, err error) {
 	in, err := newRecordReader(r, backupFormat)
 	if err == nil {
-		err = in.each(func(_, _ []byte) error { records++; return nil })
+		err = in.each(func(key, value []byte) error { return visit(string(key), value) })
 	}
 	if err == nil {
 		err = expectEnd(r)
 	}
-	if err != nil {
-		return "", 0, fmt.Errorf("%w: %w", ErrBadBackup, err)
+	if errors.Is(err, ErrBadBackup) {
+		return "", err
+	} else if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrBadBackup, err)
 	}
-	return string(in.preamble), records, nil
+	return string(in.preamble), nil
 }
 
 // expectEnd refuses a file to which later backups were appended, since the oldest would pass for it.

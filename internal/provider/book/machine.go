@@ -50,6 +50,7 @@ type Machine struct {
 	order    sync.Mutex
 	watchers []*watcher
 	captures []*capture
+	tails    []*Tail
 	hash     [32]byte
 
 	mu       sync.Mutex
@@ -79,6 +80,10 @@ func OpenMachine(o Options) (*Machine, error) {
 	if _, err := decodeRoster(appendRoster(nil, o.Roster)); err != nil {
 		return nil, err
 	}
+	return openMachine(o)
+}
+
+func openMachine(o Options) (*Machine, error) {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
@@ -225,6 +230,9 @@ func (m *Machine) transact(s *store, txn *command) outcome {
 	}
 	for _, c := range m.captures {
 		c.changed = append(c.changed, writes...)
+	}
+	for _, t := range m.tails {
+		t.note(writes)
 	}
 	m.announce(writes)
 	return outcome{}

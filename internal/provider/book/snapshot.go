@@ -316,6 +316,9 @@ func (m *Machine) replace(dir string, h head, fill func(*pebble.DB) error) error
 	m.version.Store(h.version)
 	m.lastGate.Store(0)
 	m.hash = h.hash
+	for _, t := range m.tails {
+		t.lose()
+	}
 	m.announce([]op{{kind: opDeleteRange, key: []byte(keysStart), value: []byte(keysEnd)}})
 	return nil
 }

@@ -28,6 +28,11 @@ func ParseVersion(key string, value []byte) (v Version, ok bool) {
 // ParseArchived returns the id in a key, if the key is of the archive.
 func ParseArchived(key string) (index.ID, bool) { return parseID(key, archivePrefix) }
 
+// ParseDraftID returns the id in a key, if the key is of a draft.
+func ParseDraftID(key string) (id index.ID, ok bool) {
+	return parseID(key[:min(len(key), len(draftPrefix)+len(id))], draftPrefix)
+}
+
 // ParseRemoved returns the last version of a raw entry, if the record notes that its removal was certified. Otherwise it returns nil.
 func ParseRemoved(key string, value []byte) *index.Entry {
 	if _, ok := parseID(key, removedPrefix); !ok {

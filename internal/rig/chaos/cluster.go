@@ -27,6 +27,7 @@ type cluster struct {
 	network   *link.Network
 	journal   *journal
 	seed      uint64
+	store     *store // nil unless the run draws restores
 
 	// Of the present round.
 	random  *rand.Rand
@@ -83,6 +84,11 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 			c.stop()
 		}
 	}()
+	if config.draws("restore") {
+		if c.store, err = newStore(ctx, filepath.Join(c.pool.Dir, "shipped"), config.Binary); err != nil {
+			return nil, err
+		}
+	}
 	for _, n := range c.pool.Nodes {
 		if !slices.Contains(c.providers, n.Provider) {
 			c.providers = append(c.providers, n.Provider)
@@ -103,7 +109,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 
 // connect prepares a node's folder for the run.
 func (c *cluster) connect(n *pool.Node) error {
-	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0))
+	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0), c.store.receiveFrom(n))
 }
 
 // route makes a node, which the network knows by the given name, dial its peers through proxies.

@@ -82,8 +82,11 @@ type lostBook struct {
 	// details are those of the operator's flights, by their ids. aloft is one of them.
 	details map[string]string
 	aloft   *client.Flight
-	backup  bytes.Buffer
 	own     *provider
+	// backup is made by hand. shipped is fetched from the store, and says that it has all that was acknowledged before reach.
+	backup, shipped bytes.Buffer
+	reach           time.Time
+	late            []lateFlight
 }
 
 // loseBook must come after all traffic, since a restore replaces the credentials which that uses.
@@ -104,7 +107,9 @@ func (c *cluster) loseBook(ctx context.Context, providers []*provider) {
 		return
 	}
 	defer l.operator.Close()
-	for _, step := range []func(context.Context) error{l.save, l.found, l.restoreInPart, l.restoreWhole, l.confirmSubjects} {
+	for _, step := range []func(context.Context) error{
+		l.save, l.fileUntilLost, l.found, l.restoreInPart, l.restoreWhole, l.restoreShipped, l.confirmSubjects,
+	} {
 		stepCtx, cancel := context.WithTimeout(ctx, recoveryLimit)
 		err := step(stepCtx)
 		cancel()
@@ -222,7 +227,12 @@ func (l *lostBook) demandRefusals(ctx context.Context, statuses ...int) error {
 }
 
 func (l *lostBook) restoreWhole(ctx context.Context) error {
-	if _, err := l.member.Restore(ctx, bytes.NewReader(l.backup.Bytes())); err != nil {
+	return l.restoreFrom(ctx, l.backup.Bytes(), func(string) bool { return false })
+}
+
+// restoreFrom demands the flights of l.details, and no others but those that the backup may have too.
+func (l *lostBook) restoreFrom(ctx context.Context, backup []byte, mayHave func(id string) bool) error {
+	if _, err := l.member.Restore(ctx, bytes.NewReader(backup)); err != nil {
 		return err
 	}
 	operator := l.operator.WithToken(l.member.Credentials.Operator)
@@ -231,6 +241,7 @@ func (l *lostBook) restoreWhole(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		maps.DeleteFunc(details, func(id, _ string) bool { return l.details[id] == "" && mayHave(id) })
 		if !maps.Equal(details, l.details) {
 			return fmt.Errorf("%s lists other flights or details than the backup had: %d flights for %d", n.Name, len(details), len(l.details))
 		}

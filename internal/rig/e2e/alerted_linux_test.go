@@ -313,6 +313,7 @@ func TestAlertsOfAStandardUSS(t *testing.T) {
 
 func TestEveryAlertIsCaused(t *testing.T) {
 	caused := named(t, "internal/rig/e2e/alerted_linux_test.go", `"(Airpact\w+)"`)
+	caused = append(caused, named(t, "internal/rig/e2e/shipping_linux_test.go", `"(Airpact\w+)"`)...)
 	for _, alert := range named(t, alertRules, `alert: Airpact(\w+)`) {
 		if alert != "Fork" { // It takes lying providers, which only the simulation has.
 			require.Contains(t, caused, "Airpact"+alert)

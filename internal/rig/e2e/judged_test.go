@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +32,7 @@ type judgedLoad struct {
 	options  check.Options
 }
 
-func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
+func startJudgedLoad(t *testing.T, p *pool.Pool, leftOut ...string) *judgedLoad {
 	load := &judgedLoad{recorder: check.NewRecorder(), clients: map[string]*client.Client{}, rounds: map[string]*atomic.Int64{}}
 	names := map[string]string{}
 	for _, n := range p.Nodes {
@@ -39,6 +40,9 @@ func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
 	}
 	t.Cleanup(load.stop)
 	for _, provider := range p.Describe().Providers {
+		if slices.Contains(leftOut, provider.ID) {
+			continue
+		}
 		connections := new(http.Transport)
 		t.Cleanup(connections.CloseIdleConnections)
 		c, err := client.New(client.Config{

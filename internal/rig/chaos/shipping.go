@@ -1,0 +1,133 @@
+package chaos
+
+// This file has every node ship its book through all of a run's faults. The provider that loses
+// its disks at the end does so while it clears flights, and is restored from the store too.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/drill"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/bucket"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/shipping"
+)
+
+// store is one folder for all providers' backups.
+type store struct {
+	address bucket.Address
+	key     *age.HybridIdentity
+}
+
+// newStore returns nil for a program that cannot ship. An empty binary is this program.
+func newStore(ctx context.Context, dir, binary string) (*store, error) {
+	if ships := binary == "" || exec.CommandContext(ctx, binary, "backup-key", "--help").Run() == nil; !ships {
+		return nil, nil
+	}
+	key, err := age.GenerateHybridIdentity()
+	return &store{bucket.Address{Store: dir}, key}, errors.Join(err, os.MkdirAll(dir, 0o700))
+}
+
+// receiveFrom has a node ship to the store once it starts. s may be nil.
+func (s *store) receiveFrom(n *pool.Node) error {
+	config, err := node.ReadConfig(n.Dir)
+	if s == nil || err != nil {
+		return err
+	}
+	config.Backup = &shipping.Settings{Address: s.address, Recipients: []string{s.key.Recipient().String()}}
+	return config.Write(n.Dir)
+}
+
+// lateFlight was cleared after the backup by hand.
+type lateFlight struct {
+	id, details  string
+	acknowledged time.Time
+}
+
+// fileUntilLost clears flights until the store has some, and kills the provider's nodes while it clears more.
+func (l *lostBook) fileUntilLost(ctx context.Context) error {
+	if l.store == nil {
+		return nil
+	}
+	filing, stop := context.WithCancel(ctx)
+	var filer sync.WaitGroup
+	defer filer.Wait()
+	defer stop()
+	filer.Go(func() {
+		for i := 0; pause(filing, 20*time.Millisecond); i++ {
+			start := time.Now().Add(30*time.Hour + time.Duration(i)*time.Second)
+			place := client.Volume{Circle: &client.Circle{Center: [2]float64{0, 0}, RadiusM: 10}, FloorM: 100, CeilingM: 110, Start: start, End: start.Add(time.Second)}
+			f := lateFlight{id: fmt.Sprint("late-", i), details: fmt.Sprintf(`{"late":%d}`, i)}
+			if _, err := l.operator.File(filing, f.id, client.FlightRequest{Volumes: []client.Volume{place}, Details: []byte(f.details)}); err == nil {
+				f.acknowledged = time.Now()
+				l.late = append(l.late, f)
+			}
+		}
+	})
+	for wanted := time.Now().Add(time.Second); !l.reach.After(wanted); {
+		if err := l.fetchShipped(ctx); !pause(ctx, time.Second) {
+			return errors.Join(fmt.Errorf("the shipped backup reaches only to %v", l.reach), err)
+		}
+	}
+	l.kill(l.nodes...)
+	lost := time.Now()
+	err := l.fetchShipped(ctx)
+	l.journal.say("killed %s as it cleared flights; its shipped backup ends %v before", l.member.ID, lost.Sub(l.reach).Round(time.Millisecond))
+	return err
+}
+
+// fetchShipped fetches the latest book, and proves it.
+func (l *lostBook) fetchShipped(ctx context.Context) error {
+	store, err := l.member.Store(l.store.address)
+	if err != nil {
+		return err
+	}
+	request := shipping.Request{Keys: []age.Identity{l.store.key}, Flawed: func(flaw error) { l.journal.say("  cannot use %v", flaw) }}
+	fetched, err := store.Fetch(ctx, request)
+	if several, _ := errors.AsType[*shipping.SeveralBooksError](err); several != nil { // A fault has cut the book short.
+		request.Book = several.Latest
+		fetched, err = store.Fetch(ctx, request)
+	}
+	if err != nil {
+		return err
+	}
+	defer fetched.Close()
+	owner, err := l.member.BookOwner()
+	if l.shipped.Reset(); err == nil {
+		err = fetched.Save(&l.shipped)
+	}
+	if err != nil {
+		return err
+	}
+	contents, err := drill.Prove(bytes.NewReader(l.shipped.Bytes()), owner, l.member.Secret)
+	if err == nil {
+		l.reach = contents.Reach()
+	}
+	return err
+}
+
+// restoreShipped replaces what the first restore brought, since nobody has used the book yet.
+// It demands every flight that was acknowledged before the time that the backup names.
+func (l *lostBook) restoreShipped(ctx context.Context) error {
+	if l.store == nil {
+		return nil
+	}
+	l.journal.say("restore %s again, from what its nodes had shipped", l.member.ID)
+	for _, f := range l.late {
+		if f.acknowledged.Before(l.reach) {
+			l.details[f.id] = f.details
+		}
+	}
+	return l.restoreFrom(ctx, l.shipped.Bytes(), func(id string) bool { return strings.HasPrefix(id, "late-") })
+}
