@@ -177,7 +177,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "No node has shipped a backup of the last 10 s"
+          summary: "The latest shipped backup is {{ $value | humanizeDuration }} old"
 
       - alert: AirpactBackupFailing
         # The last case is a node that ships nothing while its siblings do, as one that was added later.

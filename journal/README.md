@@ -165,7 +165,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [operator-limits](operator-limits.md) | Counting each operator's limits | Partly superseded by [rounds-in-series](rounds-in-series.md) |
 | [restores](restores.md) | A restore that merged a backup into a live book | Superseded by [restore-fills-an-unused-book](restore-fills-an-unused-book.md) |
 | [restore-fills-an-unused-book](restore-fills-an-unused-book.md) | A restore fills an unused book, all or nothing | In force |
-| [shipped-backups](shipped-backups.md) | Every node ships its own backup | Set aside |
+| [shipped-backups](shipped-backups.md) | Every node ships its own backup | In force |
 | [name-before-commit](name-before-commit.md) | A new flight's name is saved before its commit | In force |
 
 ## Requests and overload

@@ -1,7 +1,5 @@
 # Every node ships its own backup
 
-> Not in force. This was built in 0e65078e, which was [set aside](work-set-aside.md), and is yet to be carried over.
-
 ## The problem
 
 A backup was whole, unencrypted, local and made by hand, with the provider's own credential. With the daily backup that the manual asked for, a lost site lost a day of flights' ids and details. The aim was to lose at most 10 s, and to add no rule to [the restore](restore-fills-an-unused-book.md), whose rules had cost over thirty bugs.

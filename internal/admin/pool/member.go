@@ -14,6 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/shipping"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -148,6 +149,16 @@ func (m *Member) longestRetention() (days uint16) {
 	return days
 }
 
+// backupSettings are those of the first node's folder in the provider's that has any, or nil.
+func (m *Member) backupSettings() *shipping.Settings {
+	for _, n := range m.Nodes {
+		if config, err := node.ReadConfig(m.NodeDir(n.Name)); err == nil && config.Backup != nil {
+			return config.Backup
+		}
+	}
+	return nil
+}
+
 func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed charter.Node, err error) {
 	if err := place.check(); err != nil {
 		return listed, err
@@ -161,7 +172,7 @@ func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed chart
 	}
 	config := &node.Config{
 		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: access.Hashed(m.Credentials),
-		RetentionDays: retentionDays,
+		RetentionDays: retentionDays, Backup: m.backupSettings(),
 	}
 	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))
 	if err != nil {

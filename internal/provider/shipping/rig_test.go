@@ -174,15 +174,20 @@ func (w *world) age(s shipper) float64 {
 
 func detailsOf(id string) []byte { return fmt.Appendf(nil, `{"cargo":"cargo of %s."}`, id) }
 
+func (w *world) plan(place int) *geo.Plan {
+	now := time.Now()
+	plan, err := geo.NewPlan([]geo.Volume{{
+		Center: geo.LngLat{Lng: 0.05, Lat: 0.001 * float64(place)}, RadiusM: 10, FloorM: 100, CeilingM: 150, Start: now.UnixMicro(), End: now.Add(time.Hour).UnixMicro(),
+	}})
+	require.NoError(w, err)
+	return plan
+}
+
 // file files a flight in a place of its own, and returns its id.
 func (w *world) file() string {
 	w.filed++
-	id, now := fmt.Sprint("flight-", w.filed), time.Now()
-	plan, err := geo.NewPlan([]geo.Volume{{
-		Center: geo.LngLat{Lng: 0.05, Lat: 0.001 * float64(w.filed)}, RadiusM: 10, FloorM: 100, CeilingM: 150, Start: now.UnixMicro(), End: now.Add(time.Hour).UnixMicro(),
-	}})
-	require.NoError(w, err)
-	_, _, err = w.a.File(w.ctx(), operator, id, &provider.Request{Plan: plan, Details: detailsOf(id)})
+	id := fmt.Sprint("flight-", w.filed)
+	_, _, err := w.a.File(w.ctx(), operator, id, &provider.Request{Plan: w.plan(w.filed), Details: detailsOf(id)})
 	require.NoError(w, err)
 	return id
 }
@@ -236,7 +241,7 @@ func (w *world) fetch() got {
 func (w *world) records(file []byte) map[string]string {
 	records := map[string]string{}
 	_, err := book.ReadBackup(bytes.NewReader(file), func(key string, value []byte) error {
-		if key == "z5" {
+		if key == "z5" || key == "z6z5" {
 			value = regexp.MustCompile(`"(seq|reach)":\d+`).ReplaceAll(value, nil)
 		}
 		if !strings.HasPrefix(key, "e1backup") {

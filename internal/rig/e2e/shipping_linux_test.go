@@ -217,4 +217,3 @@ func TestAStoreThatFailsRaisesAlertsAndAGapInItStopsAFetch(t *testing.T) {
 	require.NoFileExists(t, backup)
 	require.Contains(t, airpact(t, append(fetch, "--accept-loss")...), "acknowledged before")
 }
-
