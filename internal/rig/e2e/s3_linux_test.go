@@ -75,10 +75,14 @@ func startS3(t *testing.T) s3Server {
 	return s3Server{server.Process, as("writer"), as("reader")}
 }
 
+func (s s3Server) readersEnv() []string {
+	return append(os.Environ(), "AWS_ACCESS_KEY_ID="+s.reader.AccessKey, "AWS_SECRET_ACCESS_KEY="+s.reader.SecretKey, "AWS_SESSION_TOKEN=")
+}
+
 // read runs a command that reads the store.
 func (s s3Server) read(t *testing.T, args ...string) (said string, _ error) {
 	command := exec.CommandContext(patient(t), binary(t), append(args, "--store", s.reader.Store)...)
-	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+s.reader.AccessKey, "AWS_SECRET_ACCESS_KEY="+s.reader.SecretKey, "AWS_SESSION_TOKEN=")
+	command.Env = s.readersEnv()
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

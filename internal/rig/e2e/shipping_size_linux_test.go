@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,6 +47,13 @@ func TestALargeBookComesBackFromS3(t *testing.T) {
 		do()
 		t.Logf("%s took %v", what, time.Since(began).Round(time.Millisecond))
 	}
+	run := func(args ...string) string { // Its time grows with the book.
+		command := exec.CommandContext(t.Context(), binary(t), append(args, "--dir", dir)...)
+		command.Env = s3.readersEnv()
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
 	each := func(do func(c *client.Client, number int) error) {
 		c := operator(t, memberOf(t, dir))
 		var group errgroup.Group
@@ -71,22 +80,24 @@ func TestALargeBookComesBackFromS3(t *testing.T) {
 	key := shipTo(t, s3.writer, n)
 	require.NoError(t, n.Start())
 	awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
-	timed("shipping", func() { awaitShipped(t, n) })
+	timed("shipping", func() {
+		for began := time.Now(); strings.Contains(scrape(t, n), "\nairpact_backup_age_seconds +Inf"); {
+			require.Less(t, time.Since(began), patience*time.Duration(1+megabytes/200))
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
 	n.Kill()
 	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(n.Dir, node.DataDir)), node.RemoveMarks(n.Dir), n.Start()))
 
 	backup := filepath.Join(t.TempDir(), "book.backup")
-	timed("fetching", func() {
-		said, err := s3.read(t, "fetch-backup", "--dir", dir, "--key", key, backup)
-		require.NoError(t, err, said)
-	})
+	timed("fetching", func() { run("fetch-backup", "--store", s3.reader.Store, "--key", key, backup) })
 	timed("proving", func() {
-		require.Contains(t, airpact(t, "verify-backup", "--dir", dir, backup), fmt.Sprint(" ", flights, "  open flights"))
+		require.Contains(t, run("verify-backup", backup), fmt.Sprint(" ", flights, "  open flights"))
 	})
 	awaitNode(t, n, "waits only for its book", func(s *client.Status) bool { return s.Index.Ready && s.Book.Waiting != "" })
 	airpact(t, "charter", "found-book", "--dir", dir)
 	require.NoError(t, s3.Kill()) // The restored book would take as much room there again.
-	timed("restoring", func() { airpact(t, "restore", "--dir", dir, backup) })
+	timed("restoring", func() { run("restore", backup) })
 	each(func(c *client.Client, number int) error {
 		f, err := c.Flight(t.Context(), fmt.Sprint("bulky-", number))
 		if err == nil && string(f.Details) != bulky(number) {
