@@ -86,6 +86,7 @@ type lostBook struct {
 	// backup is made by hand. shipped is fetched from the store, and says that it has all that was acknowledged before reach.
 	backup, shipped bytes.Buffer
 	reach           time.Time
+	lateTries       int
 	late            []lateFlight
 }
 
@@ -151,7 +152,7 @@ func detailsOf(ctx context.Context, c *client.Client) (map[string]string, error)
 	details := map[string]string{}
 	for flight, err := range c.Flights(ctx) {
 		if err != nil {
-			return nil, err
+			return details, err
 		}
 		details[flight.ID] = string(flight.Details)
 	}
@@ -238,6 +239,9 @@ func (l *lostBook) restoreFrom(ctx context.Context, backup []byte, mayHave func(
 	operator := l.operator.WithToken(l.member.Credentials.Operator)
 	for i, n := range l.nodes {
 		details, err := detailsOf(ctx, operator.At(i))
+		if lost, _ := errors.AsType[*client.UnnamedError](err); lost != nil && len(lost.Reservations) <= l.lateTries {
+			err = nil // They may have been filed after the backup.
+		}
 		if err != nil {
 			return err
 		}

@@ -66,6 +66,7 @@ func (l *lostBook) fileUntilLost(ctx context.Context) error {
 	defer stop()
 	filer.Go(func() {
 		for i := 0; pause(filing, 20*time.Millisecond); i++ {
+			l.lateTries++
 			start := time.Now().Add(30*time.Hour + time.Duration(i)*time.Second)
 			place := client.Volume{Circle: &client.Circle{Center: [2]float64{0, 0}, RadiusM: 10}, FloorM: 100, CeilingM: 110, Start: start, End: start.Add(time.Second)}
 			f := lateFlight{id: fmt.Sprint("late-", i), details: fmt.Sprintf(`{"late":%d}`, i)}
