@@ -57,7 +57,28 @@ Five providers of one node each shipped to SeaweedFS 4.18 on loopback, on a busy
 
 That leaves out its share of garbage collection. The keys were X25519; they are now age's post-quantum ones, which were not measured. The store took 153 MB for about 99,600 writes, the preload's included. Fetching one provider's 19 MB took 0.6 s. Waits were not compared, since the machine was busy.
 
-Not measured: a whole book of gigabytes. It is read and sent as fast as the store takes it, and nodes that started together do that together. Nothing is compressed.
+A book of 2 GB, in 33,333 flights with details that hardly compress, went to SeaweedFS 4.18 on loopback and back (`AIRPACT_BOOK_MB=2000`, `TestALargeBookComesBackFromS3`). The provider had one node, and the machine was shared with other work.
+
+| Step | Seconds |
+|---|---|
+| Shipping the whole book | 28 |
+| Fetching it | 14 |
+| Proving the file | 0.6 |
+| Restoring it | 73 |
+
+So the restore, which writes through the log, sets the time to recover. A whole book is sent as fast as the store takes it, and nodes that started together do that together. Nothing is compressed.
+
+## Holding all that a backup by hand holds
+
+The first version shipped the book and the flights' entries. A backup by hand has since gained the steps that wait for the book, the raw entries and terms, and what only the logs hold while the pool is away. Copying each into the shipper would have repeated that at the next addition. So both now read one `extras` value round their moment of the book, and a backup by hand is its difference from nothing. The reach moved into that too, so every backup states one.
+
+What only the logs hold takes a replay of each node's log, with a second index in memory. Asking at every moment would have every node of the pool replay three logs during each slow failover. A shipper asks once, after the pool has been away for 30 s, and a node runs one replay at a time.
+
+The reach was the pool's present, which is too late if most clocks are fast. It is now the earlier of that and the node's clock.
+
+## Proving a backup
+
+A trial of the product could prove a backup only by destroying the real book. Restoring into a scratch pool was not built: it needs the provider's key and a majority, and would prove little more. `verify-backup` runs the restore's own readers over every record, and checks the owner and the secret.
 
 ## How it was checked
 
@@ -65,7 +86,7 @@ Not measured: a whole book of gigabytes. It is read and sent as fast as the stor
 - Objects are removed, emptied, cut, extended, altered and swapped. Each is named, and the fetch goes round it by the sibling's run.
 - Eleven planted mistakes each failed a test.
 - On real processes, the S3 server is frozen, a node is killed, and then all three disks are destroyed under checked load. In the first run the backup ended 1.3 s before the loss. The nodes' credential could not read.
-- In a fault run that draws `restore`, every node ships through all the faults, and the provider that loses its book is restored from that too.
+- In a fault run that draws `restore`, every node ships through all the faults, and the provider that loses its disks does so while it clears flights. It must get back every flight from before the reach.
 
 ## What it cannot see
 
