@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,10 +46,12 @@ func TestRawEntriesAndTermsAreShippedAsTheyChange(t *testing.T) {
 func TestStepsAreShippedWhileTheBookHasYetToGetThem(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.ship(w.b)
-		w.wait(shipping.Interval - time.Second/10 - time.Millisecond)
+		w.wait(shipping.Interval - time.Second/2)
+		w.Weaken() // A step waits a second to be certified.
 		w.file()
-		w.wait(2 * time.Millisecond)
+		w.wait(time.Second / 2)
 		require.Equal(w, 1, w.countRecords(w.fetch(), "z2"))
+		w.Certify()
 		w.wait(time.Minute)
 		require.Zero(w, w.countRecords(w.requireCurrent(), "z2"))
 	})
@@ -56,18 +59,21 @@ func TestStepsAreShippedWhileTheBookHasYetToGetThem(t *testing.T) {
 
 func TestWhatOnlyTheLogsHoldIsShippedWhileThePoolIsAway(t *testing.T) {
 	inWorld(t, func(w *world) {
-		replays := 0
+		var replays atomic.Int64
 		w.b.Reconfigure(w, func(c *provider.Config) {
-			c.ListStored = func(context.Context) (*backup.Listing, error) { replays++; return backup.List(w.a.Index, "alpha"), nil }
+			c.ListStored = func(context.Context) (*backup.Listing, error) {
+				replays.Add(1)
+				return backup.List(w.a.Index, "alpha"), nil
+			}
 		})
 		w.file()
 		w.ship(w.b)
 		w.b.IndexLog.Cut(true)
 		w.file()
 		w.wait(20 * time.Second)
-		require.Zero(w, replays, "a failover costs no replay")
+		require.Zero(w, replays.Load(), "a failover costs no replay")
 		w.wait(time.Minute)
-		require.Equal(w, 1, replays)
+		require.EqualValues(w, 1, replays.Load())
 		var byHand bytes.Buffer
 		require.NoError(w, w.b.Backups.Save(w.ctx(), "test", &byHand))
 		g := w.fetch()

@@ -24,6 +24,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/bucket"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
@@ -84,6 +85,7 @@ func (a *authority) start(nodes int) (*pool.Pool, string) {
 	p, err := pool.Open(home)
 	require.NoError(t, err)
 	adopt(t, p, binary(t))
+	shipTo(t, bucket.Address{Store: home}, p.Nodes...) // Its nodes then have every metric.
 	require.NoError(t, p.Start(patient(t)))
 	return p, dir
 }
