@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -495,8 +494,7 @@ func TestAShiftThatChoseNothingTakesNothingOnceItsRecordIsLost(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAShiftWhoseRecordAndDeedAreLostChoosesAgain(t *testing.T) {
-	var done []client.ShiftedFlight
+func TestAShiftIsRememberedHoweverManyOtherIDsAreUsed(t *testing.T) {
 	inPool(t, func(w world) {
 		r := shifts.Request{Filter: wholeDay}
 		w.shift("squall", r)
@@ -505,7 +503,6 @@ func TestKnownIssueAShiftWhoseRecordAndDeedAreLostChoosesAgain(t *testing.T) {
 		for n := range 1 << 16 {
 			w.b.Index.KeepID("alpha", index.ID{1, byte(n), byte(n >> 8)})
 		}
-		done = w.shift("squall", r).Done
+		require.Empty(w, w.shift("squall", r).Done)
 	})
-	known.Issue(t, len(done) == 0, "a repeat of a shift cancelled a flight that was filed since")
 }

@@ -21,8 +21,8 @@ type account struct {
 	restsUntil int64
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
-	// deeds keep the ids that it has used: those of restrictions in the second, and all others in the first.
-	deeds [2]deeds
+	// deeds keep the ids that it has used.
+	deeds [deedQueues]deeds
 	spent spent
 	keys  pastKeys
 	brand Brand

@@ -9,6 +9,8 @@ import (
 // A closure leaves granted reservations alone, so a new plan may keep what the old one holds in
 // a closed region. A drone in the air cannot wait for the region to open. If its present flight
 // touches the region, it may go anywhere there, for as long as it flies on without a break.
+//
+// A plan that can wait is delayed until the region opens, as it would be for a restriction.
 
 // closedRegions returns the regions that refuse the part of the plan after a time.
 func (f *filing) closedRegions(s *state, after int64) []string {
@@ -17,23 +19,86 @@ func (f *filing) closedRegions(s *state, after int64) []string {
 	} else if f.asksNoMore(s) {
 		return nil
 	}
-	r, next, old := f.barredUnder, f.survey.shape, s.get(f.ID)
+	r, next := f.barredUnder, f.survey.shape
+	excusedIn := f.survey.excuses(s, r, next)
+	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool {
+		ordinal := slices.Index(r.regionIDs, id)
+		return !r.bars(ordinal, f.party, f.Priority, next.Plan, after, excusedIn(ordinal))
+	})
+}
+
+// excuses returns, for each region, a test of whether a volume of next may be in the region while that is closed.
+func (v *survey) excuses(s *state, r *rules, next *shape) func(ordinal int) func(i int) bool {
+	old, present := s.get(v.self), s.shownPresent.Load()
 	held := func(int) bool { return false }
-	if old != nil && old.Kind == Reservation && (f.Priority >= old.Priority || old.Learned) {
+	if old != nil && old.Kind == Reservation && (v.rivalry.priority >= old.Priority || old.Learned) {
 		held = holder(old.Plan, next, s.shownNow.Load())
 	}
-	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool {
-		ordinal, landsAt := slices.Index(r.regionIDs, id), geo.Always
-		if present := s.shownPresent.Load(); f.survey.rivalry.flying != nil && r.closedAround(ordinal, old, present) {
+	return func(ordinal int) func(int) bool {
+		landsAt := geo.Always
+		if v.rivalry.flying != nil && r.closedAround(ordinal, old, present) {
 			if start, end := Unbroken(next.Plan, present); start <= present+2*ClockLead {
 				landsAt = end
 			}
 		}
-		return !r.bars(ordinal, f.party, f.Priority, next.Plan, after, func(i int) bool {
+		return func(i int) bool {
 			start, _ := next.Plan.Times(i)
 			return start < landsAt || held(i)
+		}
+	}
+}
+
+// waitsOutClosures reports whether a window passes over the delays at which a region is closed. Delete it once the oldest live version is 6.
+func (s *state) waitsOutClosures() bool { return s.version() >= 6 }
+
+// maxStays bounds the work of closedDelays. A plan's later stays in a region count as one.
+const maxStays = 16
+
+// closedDelays returns the delays up to a window at which terms keep party's plan out of some region.
+// It leaves out the volumes that are excused at the least delay, so the plan that is found must still be judged.
+func (v *survey) closedDelays(s *state, party string, window int64) (closed []delays) {
+	r := s.rules.Load()
+	if len(r.terms) == 0 || !s.waitsOutClosures() || r.isEmergency(v.rivalry.priority) {
+		return nil
+	}
+	now, m := s.shownNow.Load(), geo.NewMeter(2*freeWork(v.asked)+2*v.asked.RareWork())
+	begins, ends := v.asked.Span()
+	excusedIn := v.excuses(s, r, v.firstShape())
+	for _, ordinal := range r.regions.Near(make([]int, 0, 8), v.asked.BoxAround(0, v.asked.Len())) {
+		id := r.regionIDs[ordinal]
+		closures := slices.DeleteFunc(slices.Clone(r.terms[id]), func(c Closure) bool {
+			isOutOfReach := c.End <= max(now, begins+v.from) || c.Start >= ends+window
+			return id == party || v.rivalry.priority >= c.BelowPriority || isOutOfReach
 		})
-	})
+		if len(closures) == 0 {
+			continue
+		}
+		isExcused := excusedIn(ordinal)
+		for _, stay := range stays(v.asked, func(i int) bool { return r.governs(ordinal, party, v.asked, i, m) && !isExcused(i) }) {
+			for _, c := range closures {
+				closed = append(closed, meeting(stay, geo.Extent{Start: max(c.Start, now), End: c.End}))
+			}
+		}
+	}
+	return closed
+}
+
+// stays returns the unbroken times that a plan spends in the volumes which are wanted.
+func stays(p *geo.Plan, wanted func(i int) bool) (all []geo.Extent) {
+	var times []delays
+	for i := range p.Len() {
+		if start, end := p.Times(i); wanted(i) {
+			times = append(times, delays{start, end})
+		}
+	}
+	for _, t := range merged(times) {
+		if len(all) == maxStays {
+			all[maxStays-1].End = t.to
+		} else {
+			all = append(all, geo.Extent{Start: t.from, End: t.to})
+		}
+	}
+	return all
 }
 
 // closedAround reports whether a region's terms keep out what is left of the flight that a drone is on.

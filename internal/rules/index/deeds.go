@@ -1,9 +1,6 @@
 package index
 
-import (
-	"crypto/sha256"
-	"slices"
-)
+import "crypto/sha256"
 
 // Ids are pool-wide, so two rules keep a provider from taking a rival's.
 //
@@ -15,8 +12,25 @@ import (
 // that provider. Each keeps only its own latest deeds, so it can push out no rival's.
 // A shift leaves a deed too, which only shows that it has begun.
 
-// maxDeeds is how many deeds a provider has for restrictions, and how many for the rest.
+// maxDeeds is how many deeds a provider has in each of its queues.
 const maxDeeds = 1 << 16
+
+// deedQueue is one of a provider's queues. A USS can use maxDeeds ids in minutes, and must not push out the rarer kinds.
+type deedQueue uint8
+
+const (
+	commonDeeds deedQueue = iota
+	restrictionDeeds
+	shiftDeeds // from pool version 6
+	deedQueues
+)
+
+func (k Kind) deedQueue() deedQueue {
+	if k == Restriction {
+		return restrictionDeeds
+	}
+	return commonDeeds
+}
 
 // Brand is how the ids that are one provider's alone end.
 type Brand [4]byte
@@ -81,15 +95,12 @@ func (s *state) isRivals(party string, id ID) bool {
 }
 
 // deed keeps for party an id that is nobody else's.
-func (s *state) deed(party string, id ID, kind Kind) {
+func (s *state) deed(party string, id ID, queue deedQueue) {
 	a := s.accounts[party]
 	if id.brand() == a.brand || s.legacy.Load() || s.deeded[id] != nil {
 		return
 	}
-	d := &a.deeds[0]
-	if kind == Restriction {
-		d = &a.deeds[1]
-	}
+	d := &a.deeds[queue]
 	if len(d.ids) == maxDeeds {
 		delete(s.deeded, d.ids[0])
 		d.before, d.ids = chain(d.before, d.ids[0]), d.ids[1:]
@@ -104,15 +115,17 @@ func (x *Index) KeepID(party string, id ID) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	if s := x.state.Load(); s.row(id).entry == nil && !s.isRivals(party, id) {
-		s.deed(party, id, Reservation)
+		s.deed(party, id, commonDeeds)
 	}
 }
 
 // loadDeeds derives who holds each id from the accounts of a snapshot.
 func (s *state) loadDeeds() {
 	for _, a := range s.accounts {
-		for _, id := range slices.Concat(a.deeds[0].ids, a.deeds[1].ids) {
-			s.deeded[id] = a
+		for _, queue := range a.deeds {
+			for _, id := range queue.ids {
+				s.deeded[id] = a
+			}
 		}
 	}
 }

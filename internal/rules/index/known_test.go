@@ -3,6 +3,8 @@ package index
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/airpact/airpact/internal/base/known"
 )
 
@@ -13,4 +15,16 @@ func TestKnownIssueARivalTakesAnIDWhoseDeedHasLapsed(t *testing.T) {
 	}
 	v := p.Apply("b", p.Prepare("b", Encode(p.fresh(&Commit{ID: idOf(0), Source: FromRaw, Plan: plan(pad(0, hour))})))).(*Verdict)
 	known.Issue(t, !v.Outcome.OK(), "a rival holds a raw id that this provider used %d ids ago", maxDeeds+1)
+}
+
+func TestKnownIssueAShiftIsForgottenAfterTooManyOthers(t *testing.T) {
+	p := newPool(t)
+	first := p.shift(minute)
+	p.must(Done, "a", first)
+	p.reload()
+	require.True(t, p.HasBegun(first))
+	for i := range maxDeeds {
+		p.state.Load().deed("a", idOf(i), shiftDeeds)
+	}
+	known.Issue(t, p.HasBegun(first), "a shift is forgotten after %d others", maxDeeds)
 }

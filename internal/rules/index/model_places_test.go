@@ -111,7 +111,12 @@ func stretch(p *geo.Plan, after int64) (start, end int64) {
 }
 
 // closedTo returns the regions whose terms refuse the part of a plan after a time.
-func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) (closed []string) {
+func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) []string {
+	return closedAt(p, party, c, whole, 0, after)
+}
+
+// closedAt is closedTo for the plan at a delay. A volume is excused, or not, as it is with no delay.
+func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int64) (closed []string) {
 	old, now, present := p.Get(c.ID), p.Now(), p.Present()
 	for _, provider := range p.Charter().Providers {
 		barred := func(v geo.Volume, priority int, after int64) bool {
@@ -134,7 +139,7 @@ func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) (cl
 		if provider.ID != party && slices.ContainsFunc(whole.Volumes(), func(v geo.Volume) bool {
 			held := old != nil && old.Kind == Reservation && c.Priority >= old.Priority &&
 				(v.End <= now || bruteKeeps(old.Plan, plan(v), withoutPast(plan(v), now)))
-			return barred(v, c.Priority, after) && v.Start >= landsAt && !held
+			return barred(plan(v).Shift(delay).Volume(0), c.Priority, after) && v.Start >= landsAt && !held
 		}) {
 			closed = append(closed, provider.ID)
 		}

@@ -190,6 +190,13 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			}
 		}
 	}
+	for _, provider := range p.Charter().Providers {
+		for _, closure := range p.Terms(provider.ID) {
+			for _, v := range c.Plan.Volumes() {
+				tries = append(tries, closure.End-v.Start)
+			}
+		}
+	}
 	slices.Sort(tries)
 	v := &Verdict{WindowFull: window > 0, Delay: missed}
 	for _, delay := range slices.Compact(tries) {
@@ -197,6 +204,9 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			break
 		}
 		isOpen := least <= delay && delay <= window && !m.comesBackOntoADrone(p, c, delay)
+		if isOpen && window > 0 && p.PoolVersion() >= 6 {
+			isOpen = len(closedAt(p, party, c, c.Plan.Shift(missed), delay-missed, now)) == 0
+		}
 		if isOpen && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
 			v.Delay, v.WindowFull = delay, false
 			break

@@ -301,8 +301,8 @@ func (t *placeTest) shown(p placed) *Entry {
 }
 
 // bar tells a survey up to which delay places block its plan. A survey that was made with another must be made afresh.
-// barred is the delay up to which something else does.
-func (t *placeTest) bar(v *survey, barred int64) {
+// barred is the delay up to which something else does, and closed are further delays.
+func (t *placeTest) bar(v *survey, barred int64, closed []delays) {
 	var later []delays
 	if t.places.count.Load() > 0 {
 		later = t.barredLater(v)
@@ -314,7 +314,14 @@ func (t *placeTest) bar(v *survey, barred int64) {
 			barred = max(barred, v.from+delay)
 		}
 	}
-	if barred != v.barred || !slices.Equal(later, v.barredLater) {
+	for _, d := range merged(closed) {
+		if d.from > v.from {
+			later = append(later, d)
+		} else if d.to > v.from {
+			barred = max(barred, d.to)
+		}
+	}
+	if later = merged(later); barred != v.barred || !slices.Equal(later, v.barredLater) {
 		v.barred, v.barredLater, v.s = barred, later, nil
 	}
 }

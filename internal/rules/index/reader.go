@@ -105,7 +105,7 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 		if v.rivalry.booked != nil && s.version() >= 5 {
 			v.from = delayToTakeOff(v.asked, 0, v.begun)
 		}
-		places.bar(v, c.delayFromClosedPad(s, v))
+		places.bar(v, c.delayFromClosedPad(s, v), v.closedDelays(s, party, v.window))
 		v.s = s
 		if delay, found := v.sweep(q); found && delay < least {
 			least = delay

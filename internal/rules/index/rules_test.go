@@ -192,3 +192,28 @@ func TestTwoDeparturesThatWereJudgedApartCannotLeaveTooFewSeats(t *testing.T) {
 	p.must(Done, "c", &Update{u, judgedOn})
 	p.must(WrongState, "a", removal)
 }
+
+func TestAWindowWaitsOutAClosedRegion(t *testing.T) {
+	p := newPool(t)
+	waiting := func(name string, window int64, v geo.Volume) *Commit {
+		c := flight(name, v)
+		c.Window = window
+		return c
+	}
+	booked := p.file("b", flight("booked", disc(2000, 1000, 30, hour, hour+minute)))
+	p.must(Done, "a", &Terms{Closures: []Closure{{t0, t0 + 2*hour, 1}, {t0 + 2*hour + 90*second, t0 + 3*hour, 1}}})
+	stay := pad(hour, hour+minute)
+
+	delay, found := p.Reader(t.Context()).EarliestDelay("b", flight("f", stay))
+	require.Equal(t, []any{hour, true}, []any{delay, found})
+	require.Equal(t, []string{"a"}, p.must(Refused, "b", waiting("f", hour-1, stay)).ClosedRegions)
+	require.Equal(t, hour, p.Check("b", waiting("f", hour, stay)).Delay)
+	require.Equal(t, hour, p.file("b", waiting("f", hour, stay)).Delay)
+	require.Equal(t, 2*hour, p.file("b", waiting("behind", 3*hour, stay)).Delay, "the slot after the first runs into the next closure")
+	require.Zero(t, p.file("a", waiting("own", hour, stay)).Delay)
+
+	kept := p.must(Done, "b", waiting("booked", hour, disc(2000, 1000, 20, hour, hour+minute)).over(booked)).Entry
+	require.Zero(t, kept.Delay, "it keeps what it held before the closure")
+	moved := p.must(Done, "b", waiting("booked", hour, disc(2000, 1000, 20, 90*minute, 91*minute)).over(kept)).Entry
+	require.Equal(t, 30*minute, moved.Delay)
+}

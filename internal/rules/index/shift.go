@@ -232,7 +232,7 @@ func (t *shifting) apply(s *state) *Verdict {
 	if !s.fence.clear(scoped(t.party, t.ID), t.Turn) {
 		return because(Superseded, "a later try of this shift has begun")
 	}
-	s.deed(t.party, t.trace(), Reservation)
+	s.deed(t.party, t.trace(), shiftDeeds)
 	verdicts := t.admit(s)
 	if t.By != 0 {
 		t.judge(s, verdicts)

@@ -89,9 +89,9 @@ type survey struct {
 	keeper *keeper
 	// skip is how far past from the pad is known to be blocked. The ordered step sets it: see solid.go.
 	skip int64
-	// barred is the delay below which drones' places block the plan: see placeTest.bar.
+	// barred is the delay below which drones' places or a closed region block the plan: see placeTest.bar.
 	barred int64
-	// barredLater are further delays, in order of their starts, that bring a volume which is over back onto a place.
+	// barredLater are further delays, in order of their starts, that bring a volume which is over back onto a place, or meet a closure.
 	barredLater []delays
 }
 
