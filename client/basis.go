@@ -49,6 +49,8 @@ type tries struct {
 	stated, first string
 	// asks is set if the request only asks for a basis, and so states 0.
 	asks bool
+	// atTheDoor is set if the latest try could take effect, and its answer bore no basis.
+	atTheDoor bool
 }
 
 // moment is all that goes into a request's body besides the caller's arguments.
@@ -124,6 +126,20 @@ func (t *tries) state(header http.Header, basis string) {
 	if t.first != "" {
 		header[RepeatsHeader] = []string{t.first}
 	}
+}
+
+func (t *tries) noteAnswer(boreBasis bool) {
+	if t != nil {
+		t.atTheDoor = !boreBasis && t.stated != "0"
+	}
+}
+
+// lostAccess is whether the latest try was turned away although the caller had access a moment ago, as its basis shows.
+//
+// A node applies a write and dies, the credential is revoked, and a load balancer sends that write to a second node.
+// That node refuses the caller before it looks at the call, and so gives no basis.
+func (t *tries) lostAccess(status int) bool {
+	return t != nil && t.atTheDoor && (status == http.StatusUnauthorized || status == http.StatusForbidden)
 }
 
 // noteEnded says that the call has had its final answer.

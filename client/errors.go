@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -18,16 +17,6 @@ const RequestIDHeader = "X-Request-Id"
 
 // AnswerHeader marks every answer of a node. An answer without it is a gateway's, and says nothing of what a node did.
 const AnswerHeader = "Airpact-Answer"
-
-// fromNode is whether a node gave an answer.
-//
-// A provider upgrades one node at a time, and runs this command line meanwhile. Releases before pool version 6 set no
-// AnswerHeader, so their answers are known by the form of their ids. Delete that once the oldest live version is 6.
-func fromNode(answer http.Header) bool {
-	id := answer.Get(RequestIDHeader)
-	hasNodesID := len(id) == 16 && strings.Trim(id, "0123456789abcdef") == ""
-	return len(answer[AnswerHeader]) > 0 || hasNodesID
-}
 
 // Problem is the "error" member of every answer that is not a success.
 type Problem struct {

@@ -23,8 +23,8 @@ func (c *Client) ReportPositionsWithPasses(ctx context.Context, reports []PassRe
 	}
 	return whole.report(ctx, len(signed), func(results []ReportResult, numbers []int) ([]int, error) {
 		for ; len(numbers) > 0; numbers = numbers[1:] {
-			first := &signed[numbers[0]]
-			again, err := reportRound(ctx, c.WithToken(first.Reservation+"."+first.Pass), "/v1/positions/passes", signed, results, numbers)
+			first := &reports[numbers[0]]
+			again, err := reportRound(ctx, c.WithToken(first.Reservation+"."+standIn(first.Pass, nil)), "/v1/positions/passes", signed, results, numbers)
 			refusal, _ := errors.AsType[*Error](err)
 			if refusal == nil || refusal.Status != http.StatusUnauthorized && refusal.Status != http.StatusGone {
 				return again, err

@@ -50,3 +50,38 @@ func TestEveryTryThatCanLandBearsTheFirstBasis(t *testing.T) {
 	require.Equal(t, []string{"", "7", "7", "7", "7"}, firsts)
 	require.Equal(t, calls[0], calls[4])
 }
+
+func TestAnAnswerWithNoMarkCountsOnlyWhereTheNodeSetsNone(t *testing.T) {
+	const status = `{"node":"alpha-1","provider":"alpha"}`
+	unmarked := func(body string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Del(client.AnswerHeader)
+			w.Header().Set(client.RequestIDHeader, "0123456789abcdef")
+			answer(http.StatusOK, body)(w, r)
+		}
+	}
+	page, config := unmarked("{}"), client.Config{NoRetry: true}
+	for name, asked := range map[string]http.HandlerFunc{"a node behind it": answer(http.StatusOK, status), "only its page": page, "nothing": hangUp} {
+		require.ErrorIs(t, script(t, config, page, asked).Do(t.Context(), putTerms, nil), client.ErrOutcomeUnknown, name)
+	}
+	require.NoError(t, script(t, config, page, unmarked(status)).Do(t.Context(), putTerms, nil))
+}
+
+func TestAWriteThatIsTurnedAwayJustAfterItsCallerHadAccessMayHaveLanded(t *testing.T) {
+	withBasis := func(status int) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(client.BasisHeader, "7")
+			answer(status, problem)(w, r)
+		}
+	}
+	for _, status := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+		end := func(steps ...http.HandlerFunc) error {
+			err := script(t, client.Config{}, steps...).Do(t.Context(), putTerms, nil)
+			require.Equal(t, status, client.StatusOf(err))
+			return err
+		}
+		require.ErrorIs(t, end(withBasis(425), answer(status, problem)), client.ErrOutcomeUnknown)
+		require.NotErrorIs(t, end(answer(status, problem)), client.ErrOutcomeUnknown, "a try with no basis cannot land")
+		require.NotErrorIs(t, end(withBasis(425), withBasis(status)), client.ErrOutcomeUnknown, "the node has looked at the call")
+	}
+}

@@ -33,7 +33,9 @@ func standIn(pass string, at *Position) string {
 	seed := sha256.Sum256(slices.Concat([]byte("airpact pass key 1\n"), []byte{bearerPassFormat}, raw[1:]))
 	key := ed25519.NewKeyFromSeed(seed[:])
 	token := slices.Concat([]byte{signedFormat}, key[ed25519.SeedSize:])
-	if at != nil {
+	if at == nil {
+		token = append(token, ed25519.Sign(key, fmt.Appendf(nil, "airpact holder 1 %x", raw[1:passIDEnd]))...)
+	} else {
 		for _, gridM := range []int{100, 10} {
 			token = append(token, ed25519.Sign(key, at.signedText(raw[1:passIDEnd], gridM))...)
 		}

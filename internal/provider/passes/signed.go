@@ -12,7 +12,7 @@ import (
 // A client must not ask a rival whether it may sign, since a liar would say no and be shown the pass. So the home provider
 // says it: once the pool takes signed reports, it gives each pass with signingPassFormat in place of passFormat. That is the same pass.
 //
-// What the client then shows is a format, its public key and, with a report, two signatures. After
+// What the client then shows is a format, its public key and a signature, or two with a report. After
 // signedSurfaceFormat, the text of the signed height follows those.
 const signingPassFormat, signedFormat, signedSurfaceFormat = 3, 4, 5
 

@@ -24,7 +24,10 @@ func TestANodeTakesWhatTheClientsSign(t *testing.T) {
 	for _, c := range cases {
 		pass, shown := Read(c.Pass), Read(c.Token)
 		require.Equal(t, pass.key(), shown.key())
-		if shown.Signed == nil || c.Report == nil {
+		if shown.Signed == nil {
+			continue
+		}
+		if require.Equal(t, c.Report == nil, shown.Signed.ProveKey(index.ID(pass.Pass[1:]))); c.Report == nil {
 			continue
 		}
 		r := index.Report{

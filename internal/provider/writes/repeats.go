@@ -121,6 +121,16 @@ func (r *Repeats) GrantedBefore(call Call, id index.ID) *index.Verdict {
 	return r.FiledBefore(call, id)
 }
 
+// WasGranted reports whether this node knows that an earlier try of a request's call was granted, whatever it asked for.
+func (r *Repeats) WasGranted(call Call) bool {
+	key, repeats := call.Origin.Named()
+	isGranted := func(party string, name uint64) bool {
+		v, _ := r.index.Recall(party, name, repeats)
+		return v != nil && v.Outcome.OK()
+	}
+	return isGranted(r.id, r.secret.CallName(key)) || isGranted(r.id, r.changeName(key)) || isGranted(index.FilingsOf(r.id), r.changeName(key))
+}
+
 // FiledBefore returns the verdict with which an earlier try of a request's call filed a flight, or nil. It is as for a repeat.
 func (r *Repeats) FiledBefore(call Call, id index.ID) *index.Verdict {
 	key, repeats := call.Origin.Named()

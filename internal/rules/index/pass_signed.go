@@ -79,7 +79,7 @@ func (c *Sight) provedKey(party string) PassKey {
 	return hashPassKey(public)
 }
 
-// Signatures are what a sender shows in place of its pass. A call that is no report has only Public.
+// Signatures are what a sender shows in place of its pass. A call that is no report has one signature, in Coarse.
 type Signatures struct {
 	Height       SignedHeight
 	Public       [ed25519.PublicKeySize]byte
@@ -88,6 +88,11 @@ type Signatures struct {
 
 // Key returns that of the pass which the signatures claim to be made with.
 func (g *Signatures) Key() PassKey { return hashPassKey(g.Public[:]) }
+
+// ProveKey reports whether the sender of a call that is no report has the private key. The log shows every provider the public one.
+func (g *Signatures) ProveKey(flight ID) bool {
+	return ed25519.Verify(g.Public[:], fmt.Appendf(nil, "airpact holder 1 %x", flight[:]), g.Coarse[:])
+}
 
 // Cover reports whether both signatures are those of a valid report.
 func (g *Signatures) Cover(flight ID, r Report) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/airpact/airpact/internal/provider/passes"
 	"github.com/airpact/airpact/internal/provider/reports"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -22,6 +23,9 @@ func (s *Server) reportPositionsWithPasses(ctx context.Context, c *Call) error {
 	id, err := index.ParseID(reservation)
 	if err != nil {
 		return Fail(http.StatusUnauthorized, "unauthorized", "the bearer token must be one flight's reservation, a dot, and its pass")
+	}
+	if signed := passes.Read(pass).Signed; signed != nil && !signed.ProveKey(id) {
+		return Fail(http.StatusUnauthorized, "unauthorized", "the bearer token's signature does not show that its sender has the pass")
 	}
 	bearer := s.provider.Passes.HolderOf(id, pass)
 	if bearer.Owner == "" { // This node may not have heard of the activation yet.

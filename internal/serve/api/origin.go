@@ -63,7 +63,7 @@ type statedWrite struct {
 // renewBasis gives a client that stated a basis a newer one, once the handler has ended with err.
 func (c *Call) renewBasis(err error) error {
 	ctx, config := c.stated.ctx, &c.server.config
-	err = c.settleRefusal(ctx, err)
+	err = c.unlessGranted(ctx, c.settleRefusal(ctx, err))
 	// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
 	if away := config.IndexLog.Available(); away == nil {
 		newest := attempts.Newest(ctx, config.Index, config.IndexLog)
@@ -100,6 +100,28 @@ func (c *Call) settleRefusal(ctx context.Context, err error) error {
 		defer cancel()
 	}
 	return cmp.Or(c.route.Fence(ctx, c), err)
+}
+
+var errGrantedBefore = Fail(http.StatusGatewayTimeout, "outcome_unknown",
+	"an earlier try of this call was carried out, and the caller has lost the right to it since; read what it wrote")
+
+// unlessGranted passes on a refusal for the caller's rights, unless an earlier try of the call was granted while it had them.
+// A load balancer may have sent that try, so even a client's first is marked as a repeat.
+func (c *Call) unlessGranted(ctx context.Context, refusal error) error {
+	call, p := writes.CallOf(ctx), c.server.provider
+	if _, repeats := call.Origin.Named(); refusal == nil || repeats == 0 || c.route.Access == Public || Problem(refusal).Code != "forbidden" {
+		return refusal
+	}
+	settle := p.Fresh // The index itself refuses a late try that the charter no longer allows.
+	if c.route.Prioritised && c.route.Fence != nil {
+		settle = func(ctx context.Context) error { return c.route.Fence(ctx, c) }
+	}
+	if err := settle(ctx); err != nil {
+		return err
+	} else if p.Writes.Repeats.WasGranted(call) {
+		return errGrantedBefore
+	}
+	return refusal
 }
 
 func (s *Server) fenceFlight(ctx context.Context, c *Call) error {

@@ -70,6 +70,22 @@ func TestARivalCannotReportWithWhatTheClientHasShownIt(t *testing.T) {
 	require.NotEqual(t, f.Pass, heard.token)
 }
 
+func TestAPublicKeyIsNoBearerOfManyReports(t *testing.T) {
+	_, rival, heard, f := launchAtRival(t, providertest.Options{})
+	ctx, at := t.Context(), client.Position{Point: pad(0).Circle.Center, AltitudeM: 220}
+	results, err := rival.ReportPositionsWithPasses(ctx, []client.PassReport{{Reservation: f.Reservation, Pass: f.Pass, Position: at}})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, results[0].Status)
+	bearer, sendNone := heard.token, send("POST", "/v1/positions/passes", map[string]any{"reports": []any{}})
+	require.NoError(t, sendNone(ctx, rival.WithToken(bearer)))
+
+	require.NoError(t, errOf(rival.ReportPositionWithPass(ctx, f.Reservation, f.Pass, at)))
+	const formatAndKey = 44 // in base64
+	for _, known := range []string{heard.token, heard.token[:formatAndKey]} {
+		failure(t, 401, sendNone(ctx, rival.WithToken(f.Reservation+"."+known)))
+	}
+}
+
 func TestTheClientShowsThePassBeforeTheGate(t *testing.T) {
 	_, rival, heard, f := launchAtRival(t, providertest.Options{Charter: func(c *charter.Charter) { c.SetInForce(5) }})
 	require.NoError(t, errOf(rival.ReportPositionWithPass(t.Context(), f.Reservation, f.Pass, client.Position{Point: pad(0).Circle.Center, AltitudeM: 220})))

@@ -11,7 +11,7 @@ from typing import Any
 
 import httpx
 
-from airpact import AsyncClient, Client, OutcomeUnknown, Unreachable
+from airpact import ApiError, AsyncClient, Client, OutcomeUnknown, Unreachable
 from airpact._nodes import now
 from airpact.types import Area
 
@@ -103,6 +103,21 @@ class Timing(unittest.TestCase):
                 self.assertEqual(await sky.request("POST", "/v1/flights/f/end"), {})
 
         simulate(call())
+
+    def test_a_write_that_is_turned_away_just_after_its_caller_had_access_may_have_landed(self) -> None:
+        async def call(*answers: httpx.Response) -> None:
+            left = list(answers)
+            link = httpx.MockTransport(lambda _: left.pop(0))
+            await AsyncClient("https://a.invalid", "token", transport=link).request("POST", "/v1/flights/f/end")
+
+        basis, problem = {"Airpact-Basis": "7"}, {"error": {"code": "refused", "message": "no"}}
+        for status in 401, 403:
+            with self.assertRaises(OutcomeUnknown):
+                simulate(call(from_node(425, basis), from_node(status, json=problem)))
+            with self.assertRaises(ApiError):
+                simulate(call(from_node(status, json=problem)))
+            with self.assertRaises(ApiError):
+                simulate(call(from_node(425, basis), from_node(status, basis, json=problem)))
 
     def test_a_frozen_node_is_left_within_a_second(self) -> None:
         async def calls(at: float) -> None:

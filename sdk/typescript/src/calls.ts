@@ -76,6 +76,15 @@ class Tries {
     if (mayLand && !this.headers.has("Airpact-Repeats")) this.headers.set("Airpact-Repeats", String(basis));
   }
 
+  /**
+   * Says whether the latest try was turned away, unread, although its basis shows that the caller had access a moment ago.
+   * A load balancer may have sent it to another node before the credential was revoked.
+   */
+  lostAccess({ status, headers }: Response): boolean {
+    const couldLand = (this.headers.get("Airpact-Basis") ?? "0") !== "0";
+    return couldLand && [401, 403].includes(status) && !headers.has("Airpact-Basis");
+  }
+
   noteUnanswered(): void {
     this.unknown = this.writes;
   }
@@ -197,7 +206,7 @@ export class Caller {
           const answer = await this.#attempt(tries, node), { ok, status, headers } = answer.response;
           const isNodes = fromNode(answer.response), isGatewaysPage = ok && !isNodes;
           // A load balancer may have sent this try to two nodes, so even a 503 or a 429 speaks only for the last.
-          if (!isNodes || worthRepeating(status)) tries.noteUnanswered();
+          if (!isNodes || worthRepeating(status) || tries.lostAccess(answer.response)) tries.noteUnanswered();
           if (!isGatewaysPage && !worthRepeating(status)) {
             this.#lastVerdict = performance.now();
             return ok ? answer : { cause: errorOf(answer) };

@@ -188,8 +188,13 @@ export class Client {
    * Leave out flights that have ended, since each may cost a round trip.
    */
   async reportPositionsWithPasses(reports: readonly PassReport[]): Promise<ReportResult[]> {
-    const signed = await Promise.all(structuredClone(reports).map(async (report) => ({ ...report, pass: await standIn(report.pass, report) })));
-    return inBulk(signed, (some) => this.#reportWithBearer(some));
+    const passes = new Map<string, string>();
+    const sign = async (report: PassReport) => {
+      const token = await standIn(report.pass, report);
+      passes.set(token, report.pass);
+      return { ...report, pass: token };
+    };
+    return inBulk(await Promise.all(structuredClone(reports).map(sign)), (some) => this.#reportWithBearer(some, passes));
   }
 
   /** Returns all that overlaps an area, each with only its volumes there. */
@@ -300,12 +305,12 @@ export class Client {
     return results;
   }
 
-  // A request needs one flight that is still known as its bearer.
-  async #reportWithBearer(reports: readonly PassReport[]): Promise<ReportResult[]> {
+  // A request needs one flight that is still known as its bearer. `passes` has each pass by its report's token.
+  async #reportWithBearer(reports: readonly PassReport[], passes: Map<string, string>): Promise<ReportResult[]> {
     const refused: ReportResult[] = [];
     for (const { reservation, pass } of reports) {
       try {
-        const call = { method: "POST", path: "/v1/positions/passes", bearer: `${reservation}.${pass}` };
+        const call = { method: "POST", path: "/v1/positions/passes", bearer: `${reservation}.${await standIn(passes.get(pass) ?? pass)}` };
         return refused.concat(await this.#reportSome(call, reports.slice(refused.length)));
       } catch (error) {
         if (!(error instanceof ApiError) || ![401, 410].includes(error.status)) throw error;

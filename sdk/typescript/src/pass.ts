@@ -44,8 +44,7 @@ function signedHeight(at: Position): string {
   return typeof at.geoid_m === "number" ? text("e", metres + at.geoid_m) : text("s", metres);
 }
 
-function signedText(reservation: number[], at: Position, gridM: number): string {
-  const id = reservation.map((byte) => byte.toString(16).padStart(2, "0")).join("");
+function signedText(id: string, at: Position, gridM: number): string {
   const steps = at.point.map((degrees) => (gridM / 10) * round(degrees * (100_000 / gridM)));
   const height = signedHeight(at);
   return ["airpact report 1", id, microsecondsOf(at.time), at.status ?? "airborne", at.source ?? 0, Math.ceil(at.accuracy_m ?? 0), gridM, ...steps, height].join(" ");
@@ -62,10 +61,10 @@ export async function standIn(pass: string, at?: Position): Promise<string> {
   const key = await crypto.subtle.importKey("pkcs8", Uint8Array.from([...beforeSeed, ...new Uint8Array(seed)]), "Ed25519", true, ["sign"]);
   const { x: publicKey = "" } = await crypto.subtle.exportKey("jwk", key);
   const token = [!at || isAboveEllipsoid(at) ? signedFormat : signedSurfaceFormat, ...decode(publicKey)];
-  if (!at) return encode(token);
-  for (const gridM of [100, 10]) {
-    token.push(...new Uint8Array(await crypto.subtle.sign("Ed25519", key, bytesOf(signedText(raw.slice(1, passIdEnd), at, gridM)))));
+  const id = [...raw.slice(1, passIdEnd)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+  for (const text of at ? [100, 10].map((gridM) => signedText(id, at, gridM)) : [`airpact holder 1 ${id}`]) {
+    token.push(...new Uint8Array(await crypto.subtle.sign("Ed25519", key, bytesOf(text))));
   }
-  if (!isAboveEllipsoid(at)) token.push(...bytesOf(signedHeight(at)));
+  if (at && !isAboveEllipsoid(at)) token.push(...bytesOf(signedHeight(at)));
   return encode(token);
 }

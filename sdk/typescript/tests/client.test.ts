@@ -61,6 +61,17 @@ await test("fetching a basis takes none of a try's time", async () => {
   await assert.doesNotReject(simulate(new Client("https://a.invalid", "token", { fetch: slowly, retryForMs: 0 }).end("f")));
 });
 
+await test("a write that is turned away just after its caller had access may have landed", async () => {
+  const call = (...answers: Response[]) => new Client("https://a.invalid", "token", { fetch: () => Promise.resolve(answers.shift()!) }).end("f");
+  const answer = (status: number, headers = {}) => jsonFromNode({ error: { code: "refused", message: "no" } }, { status, headers });
+  const basis = { "Airpact-Basis": "7" };
+  for (const status of [401, 403]) {
+    await simulate(assert.rejects(call(answer(425, basis), answer(status)), OutcomeUnknown));
+    await simulate(assert.rejects(call(answer(status)), { status }));
+    await simulate(assert.rejects(call(answer(425, basis), answer(status, basis)), { status }));
+  }
+});
+
 await test("a full page arrives over a thin link, but a trickle is left", async () => {
   const read = (bitsASecond: number) => {
     const link: typeof fetch = (_, init) => {

@@ -165,6 +165,15 @@ def _may_have_landed(error: Exception) -> bool:
     return not isinstance(error, httpx.ConnectError | httpx.LocalProtocolError | NoToken)
 
 
+def _lost_access(answer: httpx.Response) -> bool:
+    """Says whether a write was turned away, unread, although its basis shows that the caller had access a moment ago.
+
+    A load balancer may have sent it to another node before the credential was revoked.
+    """
+    could_land = answer.request.headers.get("Airpact-Basis", "0") != "0"
+    return could_land and answer.status_code in (401, 403) and "Airpact-Basis" not in answer.headers
+
+
 def _is_hopeless(error: BaseException | None) -> bool:
     """Says whether a try failed before it was sent, in a way that waiting will not mend."""
     if isinstance(error, ssl.SSLCertVerificationError | httpx.LocalProtocolError):
@@ -224,6 +233,7 @@ class Caller:
                     is_gateways_page = answer.is_success and not _from_node(answer)
                     if not (is_gateways_page or worth_repeating(answer.status_code)):
                         self._last_verdict = now()
+                        tries.unknown = tries.unknown or _lost_access(answer)
                         return (answer, node) if answer.is_success else _error_of(answer)
                     error = _error_of(answer)
                     if (asked := answer.headers.get("Retry-After", "")).isdecimal():

@@ -252,7 +252,8 @@ class AsyncClient:
         Leave out flights that have ended, since each may cost a round trip.
         """
         signed = [_wire(report) | {"pass": stand_in(report.flight_pass, report)} for report in reports]
-        return await in_bulk(signed, self._report_with_bearer)
+        passes = {one["pass"]: report.flight_pass for one, report in zip(signed, reports, strict=True)}
+        return await in_bulk(signed, lambda some: self._report_with_bearer(some, passes))
 
     async def _report_some(self, reports: list[Any], bearer: str | None = None) -> list[ReportResult]:
         path = "/v1/positions/passes" if bearer else "/v1/positions"
@@ -262,12 +263,12 @@ class AsyncClient:
             node.shun()
         return results
 
-    async def _report_with_bearer(self, reports: list[Any]) -> list[ReportResult]:
-        """A request needs one flight that is still known as its bearer."""
+    async def _report_with_bearer(self, reports: list[Any], passes: dict[str, str]) -> list[ReportResult]:
+        """A request needs one flight that is still known as its bearer. `passes` has each pass by its report's token."""
         refused: list[ReportResult] = []
         for first in reports:
             try:
-                bearer = f"{first['reservation']}.{first['pass']}"
+                bearer = f"{first['reservation']}.{stand_in(passes[first['pass']])}"
                 return refused + await self._report_some(reports[len(refused) :], bearer)
             except ApiError as error:
                 if error.status not in (401, 410):

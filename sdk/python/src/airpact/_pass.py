@@ -74,7 +74,9 @@ def stand_in(flight_pass: str, at: Position | PassReport | None = None) -> str:
     key = Ed25519PrivateKey.from_private_bytes(seed)
     token = SIGNED_FORMAT if at is None or _is_above_ellipsoid(at) else SIGNED_SURFACE_FORMAT
     token += key.public_key().public_bytes_raw()
-    if at is not None:
+    if at is None:
+        token += key.sign(f"airpact holder 1 {raw[1:PASS_ID_END].hex()}".encode())
+    else:
         token += b"".join(key.sign(_signed_text(raw[1:PASS_ID_END], at, grid_m)) for grid_m in (100, 10))
         if not _is_above_ellipsoid(at):
             token += _signed_height(at).encode()

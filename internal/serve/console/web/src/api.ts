@@ -68,6 +68,10 @@ async function fetchWithBasis(path: string, options: RequestInit): Promise<Respo
     if (basis !== "0") name["Airpact-Repeats"] ??= basis; // A load balancer may send even the first try twice.
     const response = await fetch(path, { ...options, headers: { ...options.headers, ...name, [basisHeader]: basis } });
     if (!fromNode(response)) return response;
+    // The credential was good a moment ago, when a load balancer may have sent this try to another node.
+    if (basis !== "0" && [401, 403].includes(response.status) && !response.headers.has(basisHeader)) {
+      throw new Refusal(0, "Your credential has just stopped working.");
+    }
     if (response.ok || verdicts.includes(response.status)) unsettled.delete(write);
     if (response.status !== needsBasis) return response;
     await response.text();
@@ -92,8 +96,8 @@ export async function callForText(method: string, path: string, body?: string, t
       signal: AbortSignal.timeout(answerWithinMs),
     });
     text = await response.text();
-  } catch {
-    throw new Refusal(0, "This node does not answer.");
+  } catch (error) {
+    throw error instanceof Refusal ? error : new Refusal(0, "This node does not answer.");
   }
   if (!fromNode(response)) throw new Refusal(0, "This node does not answer.");
   if (response.ok) return text;
