@@ -86,6 +86,8 @@ So a shift now takes a deed in the index, to an id made from its name and its re
 
 Shifts share a provider's 65,536 deeds with its raw and standard ids, and each can push the other out. A repeat that comes after both a restore and that many ids still chooses again. A queue of their own would have changed the snapshot.
 
+They have since been given that queue, in pool version 6, since a provider's share of the peak can use 65,536 standard ids in minutes. What is left takes a restore and 65,536 later shifts (`AShiftIsForgottenAfterTooManyOthers`). No bounded memory ends that: a shift that both the book and the index have forgotten is the same request as a new one. Refusing new shifts while the oldest deed is young would let one operator's flood stop everybody's weather hold.
+
 ## The result
 
 `airpact bench shift --scale 0.05 --nodes 1 --round-trip 30ms --duration 30s --seed 1`, once, on a machine at a load average of 32. The run is void, since its generator was 3.4 ms late at p99. The three shifts of 500 flights took 329, 330 and 320 ms, and other clearances had a p99 of 63 ms. The pace of 2,500 flights a second accounts for 187 ms of that, and two rounds of the pool for 100. Other paces were not tried.

@@ -23,8 +23,30 @@
 | Let the node take a missing `Airpact-Repeats` for the basis | It does nothing at nodes that have yet to be upgraded |
 | Demand the header in the Go client too | An administrator runs the new command line against old nodes throughout an upgrade |
 
-**Old nodes.** The Go client also knows a node by an `X-Request-Id` of exactly 16 lower-case hexadecimal digits, as earlier releases give. nginx's ids have 32 digits. A gateway that gives its own pages ids of a node's form still passes for one, until that rule is deleted. Python and TypeScript demand the header, so they need upgraded nodes.
+**Old nodes.** The Go client also knows a node by an `X-Request-Id` of exactly 16 lower-case hexadecimal digits, as earlier releases give. nginx's ids have 32 digits. At first a gateway that gave its own pages ids of that form passed for a node. The client now asks such an address for `/v1/status`, and believes it only if a node's status comes back with no header either. So a node of this release is never taken for an old one, and a gateway can deceive only in front of a node that has yet to be upgraded. Python and TypeScript demand the header, so they need upgraded nodes.
 
 **Prices.** A write during an outage now ends as unknown where it used to end as a plain 503. A node that has just loaded a snapshot may answer 504 to a first try whose basis is from before that snapshot.
 
-**Left open.** If a balancer repeats a try that landed, and the credential is revoked in between, the second node's 401 passes for a refusal of the whole call.
+## A repeat that is turned away
+
+A balancer repeats a try that landed, and the credential is revoked in between. The second node's 401 passed for a refusal of the whole call. A refusal can differ from the first node's answer only if its grounds have changed meanwhile, so each kind of ground has a rule.
+
+| The second node refuses for | Rule |
+|---|---|
+| The credential, before it looks at the call | Its answer has no basis. If the try stated one, the caller had access within 5 s, and the client says that the outcome is unknown. A credential that was always wrong never has a basis, so it gets a plain 401 |
+| A limit, a suspension or a ground stop | The node already fenced the id, and gave the first try's answer |
+| A right that the caller has lost, such as a priority | The node fences a flight, or takes a barrier, and answers 504 if it remembers that the call was granted |
+| The request's bytes, with 400 or 413 | The first node refused them too, unless it runs another release |
+| A time that has just passed, with 400 | None. What the first node wrote is over as well |
+
+| Option | Why not |
+|---|---|
+| Call every 400, 401 and 403 of a write unknown | Python and TypeScript would raise `OutcomeUnknown` for each mistyped field |
+| Have the node look the call up after a 401 | Anybody could then buy a round of the pool, and a name is known only with its operator |
+| Fence a restriction's id after a 403 | Any operator could then keep an authority's write from landing |
+
+**Price.** A program whose credential is revoked or expires while it is writing now gets an unknown outcome for up to 5 s, with the 401 as its cause. A filing above the caller's priority costs a command.
+
+**Left.** The node remembers only calls to the index. If a webhook's host is forbidden between a balancer's two tries, the caller gets 403 and the webhook exists.
+
+**Tests.** `api.TestABalancersRepeatThatIsTurnedAwayHidesNoWrite`, `client.TestAnAnswerWithNoMarkCountsOnlyWhereTheNodeSetsNone`, and in each client a test of a write that is turned away just after its caller had access.

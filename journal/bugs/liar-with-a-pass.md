@@ -35,13 +35,17 @@ At first only a height above the ellipsoid was signed. The MAVLink bridge sends 
 
 ## The 160 m
 
-A drone at the edge of its plan and one just outside it, in the same 100 m cell, sign the same coarse text. So no rule on the log tells them apart, and each way out costs an honest run something. None was built.
+**No rule on the log can end it.** Take two runs in which the flight's provider is down. In one the drone is 5 m inside its plan, and an honest rival logs that. In the other it is 15 m outside, in the same cell of 100 m, and a liar logs it as inside. The drone signs the same coarse text in both, so the commands are the same bytes, which `TestKnownIssueALiarMisjudgesASignedReport` now demands. The same holds for a drone 400 m above its plan whose height needs tiles. The index must give both runs one verdict. So a fix must put more into the log of the honest run, hold more sky in it, or refuse its report. These are the ways that were weighed, and none was built.
 
 | Option | Cost |
 |---|---|
 | Demand the 10 m signature from a rival, where the cell is not wholly in the plan | A route's corridor is narrower than a cell, so every rival would see every such drone to 10 m |
 | Block the whole cell, as for a rough fix | While a provider is down, each of its drones would block 80 m round it, and refuse the neighbours of its pads |
 | Have the sender sign its own judgement | A sender may have only the pass, and no plan. The plan also changes as it is given back |
+| Sign grids of 100, 50, 20 and 10 m, and log the coarsest cell that lies in the plan | It is the first option again, since only the finest fits a corridor. The sender cannot fit a cell to a plan that it lacks |
+| Refuse a signed height that needs tiles, or take it as unknown | A refusal leaves an honest drone with no place. An unknown height is judged by the outline alone, which is the liar's verdict |
+
+**A second provider does end it.** One honest report from outside the plan draws the hazard, and from then on every report needs the fine signature, so the liar cannot lift it (`TestASecondProviderUndoesALiarsJudgement`). That is also the only cure for a liar that keeps reports back. The clients cannot do it unasked, since they know only the addresses that they are given. The manual says to send some reports to a second provider.
 
 ## What is left
 

@@ -19,15 +19,26 @@ func TestKnownIssueAPunctualDroneThatReportsSeldomBlocksItsFollowers(t *testing.
 	known.Issue(t, !blocked, "a drone that left its pad on time blocks it until its next report")
 }
 
+// No rule can refuse these lies, since each is the very command that an honest rival logs for a drone inside its plan.
 func TestKnownIssueALiarMisjudgesASignedReport(t *testing.T) {
-	p := newPool(t)
-	f := p.signing(flight("f", disc(1000, 1000, 30, 0, hour)))
-	r := p.aloftAt(1045)
-	lie := p.attested(f, r)
-	signReport(f, r).put(lie, r, false)
-	lie.Course, lie.Volumes, lie.Until = inPlan, []int{0}, t0+hour
-	p.send("b", lie)
-	known.Issue(t, p.Get(f.ID).Places.Newest() == nil, "a rival logs a drone that is 15 m outside its plan as inside it")
+	isUnguarded := false
+	for _, c := range []struct {
+		height     SignedHeight
+		xM, aboveM float64
+	}{{xM: 1045}, {height: SignedHeight{Base: Unsigned}, xM: 1025, aboveM: 400}} {
+		p := newPool(t)
+		f := p.signing(flight("f", disc(1000, 1000, 30, 0, hour)))
+		inside, outside := p.aloftAt(1025), p.aloftAt(c.xM)
+		outside.AltitudeM += c.aboveM
+		loggedAsInside := func(signed Report) *Sight {
+			sight, _ := p.Judge(p.Get(f.ID), inside)
+			p.Attest(p.Get(f.ID), sight, inside, signHeight(f, signed, c.height))
+			return sight
+		}
+		require.Equal(t, p.Encode(loggedAsInside(inside)), p.Encode(loggedAsInside(outside)))
+		isUnguarded = p.must(Done, "b", loggedAsInside(outside)).Entry.State == Activated || isUnguarded
+	}
+	known.Issue(t, !isUnguarded, "a rival logs a drone that is 15 m beside its plan, or 400 m above it, as inside it")
 }
 
 func TestKnownIssueRivalsSeeEachPositionOfAStray(t *testing.T) {

@@ -148,6 +148,25 @@ func TestALiarCannotMisjudgeASignedReportFromInsideThePlan(t *testing.T) {
 	}
 }
 
+func TestASecondProviderUndoesALiarsJudgement(t *testing.T) {
+	p := newPool(t)
+	f := p.signing(flight("f", disc(1000, 1000, 30, 0, hour)))
+	lie := func() *Verdict {
+		p.tick(second)
+		r := p.aloftAt(1045)
+		c := p.attested(f, r)
+		signReport(f, r).put(c, r, false)
+		c.Course, c.Volumes, c.Until, c.Stands = inPlan, []int{0}, t0+hour, 0
+		return p.send("b", c)
+	}
+	require.True(t, lie().Outcome.OK())
+	require.False(t, p.guards(f, 1045, 1000))
+	p.tick(second)
+	p.must(Done, "c", p.attested(f, p.aloftAt(1045)))
+	require.False(t, lie().Outcome.OK())
+	require.True(t, p.guards(f, 1045, 1000))
+}
+
 // The index takes every true report, with the course that its node has found, and is told a punctual drone's position only to 100 m.
 func TestASignedReportIsJudgedAsAnyOther(t *testing.T) {
 	for seed := range uint64(20) {

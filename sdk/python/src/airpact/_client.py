@@ -264,7 +264,7 @@ class AsyncClient:
         return results
 
     async def _report_with_bearer(self, reports: list[Any], passes: dict[str, str]) -> list[ReportResult]:
-        """A request needs one flight that is still known as its bearer. `passes` has each pass by its report's token."""
+        """A request needs one flight that is still known as its bearer. `passes` has each pass by its token."""
         refused: list[ReportResult] = []
         for first in reports:
             try:
