@@ -32,9 +32,10 @@ A copy of each, changed as the table says, passes with its trigger and without i
 
 | Script | Why it no longer runs as it is | What shows its case |
 |---|---|---|
-| `landed-drone-gets-a-hazard-when-its-node-dies` | Its drone says `ground` once or twice, and silence after that now [raises the alarm](sources-and-parked.md) | A copy that says `parked` passes |
+| `landed-drone-gets-a-hazard-when-its-node-dies` | Its drone says `ground` once or twice, and silence after that now [raises the alarm](sources-and-parked.md) | A copy that says `parked` passes both ways |
 | `stop-that-waits-for-a-pilot-takes-no-time` | It lands away from home with no ground, which is [refused](bugs/routes-assumed-what-they-were-not-told.md) | A copy that gives the ground passes both ways |
-| `declared-hazard-misses-a-punctual-drone`, `check-calls-a-route-through-a-restriction-clear` | Their routes name no surface | Copies that give `above` pass |
+| `declared-hazard-misses-a-punctual-drone`, `check-calls-a-route-through-a-restriction-clear` | Their routes name no surface | Copies that give `above` pass. The first was taken for a regression: it gets 400 as it files, and its copy finds the hazard over the drone both ways |
 | `drone-under-a-restriction-gets-no-way-out`, `postponed-flight-is-activated-into-a-restriction` | Their lines do not say `takes_off` and `lands` | Copies that say `false` pass |
-| `whole-kmz-is-told-to-use-the-whole-kmz` | Its mission lands away from home with no ground | No copy has been run |
+| `whole-kmz-is-told-to-use-the-whole-kmz` | Its mission lands away from home with no ground | A copy that gives the ground passes both ways |
+| The control of `refusal-of-a-kml-advises-what-is-refused` | It follows the advice with a line above the ground, which must now say `takes_off` and `lands` too | A copy that says `false` passes |
 | `bridge-ends-a-plan-that-it-never-read`, `slow-fixes-keep-a-landed-drone-airborne` | The bridge ends no flight | The tests of `internal/mavlink` |

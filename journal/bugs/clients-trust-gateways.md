@@ -33,7 +33,7 @@ A balancer repeats a try that landed, and the credential is revoked in between. 
 
 | The second node refuses for | Rule |
 |---|---|
-| The credential, before it looks at the call | Its answer has no basis. If the try stated one, the caller had access within 5 s, and the client says that the outcome is unknown. A credential that was always wrong never has a basis, so it gets a plain 401 |
+| The credential, before it looks at the call | Its answer has no basis. If the try stated one, the caller had access within 5 s, and the client says that the outcome is unknown. A credential that was always wrong never has a basis, so it gets a plain 401. The first version also called an operator's try at the provider's own calls unknown, so a 403 that no change of rights can explain now has a basis |
 | A limit, a suspension or a ground stop | The node already fenced the id, and gave the first try's answer |
 | A right that the caller has lost, such as a priority | The node fences a flight, or takes a barrier, and answers 504 if it remembers that the call was granted |
 | The request's bytes, with 400 or 413 | The first node refused them too, unless it runs another release |

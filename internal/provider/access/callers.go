@@ -70,6 +70,9 @@ func (c Caller) HasRightsOf(other Caller) bool {
 	return c == other
 }
 
+// IsLogin reports whether the caller's rights come of a role, which the provider can change while the token stays the same.
+func (c Caller) IsLogin() bool { return c.grant != nil && c.grant.Issuer != "" }
+
 // Subscriber is whose subscriptions the caller has. An operator's read-only
 // credentials have their own, so that they can watch and yet disturb nothing.
 func (c Caller) Subscriber() string {

@@ -52,6 +52,12 @@ func TestABalancersRepeatThatIsTurnedAwayHidesNoWrite(t *testing.T) {
 		require.NoError(t, errOf(n.owner.WithToken(lesser.Token).Flight(t.Context(), flight)))
 	}
 
+	operator := n.owner.WithToken(lesser.Token)
+	file(t, operator, "with-a-basis", plan(pad(3)))
+	err := send("PUT", "/v1/terms", map[string]any{})(t.Context(), operator)
+	failure(t, http.StatusForbidden, err)
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown, "no node has ever let an operator do that")
+
 	for token, status := range map[string]int{lesser.Token: http.StatusForbidden, full.Token: http.StatusUnauthorized} {
 		err := fileUrgently(token, "refused", 2, nil)
 		failure(t, status, err)

@@ -31,6 +31,7 @@ var (
 	errNoCredential = Fail(http.StatusUnauthorized, "unauthorized",
 		`send a credential, as "Authorization: Bearer TOKEN"`)
 	errNotProvider = Fail(http.StatusForbidden, "forbidden", "this needs the provider's own credential")
+	errReadOnly    = Fail(http.StatusForbidden, "read_only", "this credential is read-only")
 	errTooLarge    = Fail(http.StatusRequestEntityTooLarge, "too_large",
 		"body: is over the limit of %d MiB", MaxBodyBytes>>20)
 	errTooLargeForAnyone = Fail(http.StatusRequestEntityTooLarge, "too_large",

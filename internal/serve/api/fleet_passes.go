@@ -24,9 +24,6 @@ func (s *Server) reportPositionsWithPasses(ctx context.Context, c *Call) error {
 	if err != nil {
 		return Fail(http.StatusUnauthorized, "unauthorized", "the bearer token must be one flight's reservation, a dot, and its pass")
 	}
-	if signed := passes.Read(pass).Signed; signed != nil && !signed.ProveKey(id) {
-		return Fail(http.StatusUnauthorized, "unauthorized", "the bearer token's signature does not show that its sender has the pass")
-	}
 	bearer := s.provider.Passes.HolderOf(id, pass)
 	if bearer.Owner == "" { // This node may not have heard of the activation yet.
 		e, err := s.provider.Passes.Admit(ctx, id, pass, index.Secret{})
@@ -35,6 +32,9 @@ func (s *Server) reportPositionsWithPasses(ctx context.Context, c *Call) error {
 		} else if bearer.Owner == "" {
 			return err
 		}
+	}
+	if signed := passes.Read(pass).Signed; signed != nil && !signed.ProveKey(id) {
+		return Fail(http.StatusUnauthorized, "unauthorized", "the bearer token's signature does not show that its sender has the pass")
 	}
 	if err := c.Enter(shareOf(bearer), false); err != nil {
 		return err

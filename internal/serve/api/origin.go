@@ -67,7 +67,7 @@ func (c *Call) renewBasis(err error) error {
 	// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
 	if away := config.IndexLog.Available(); away == nil {
 		newest := attempts.Newest(ctx, config.Index, config.IndexLog)
-		c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(newest), 10)}
+		c.giveBasis(newest)
 		if c.isKeyed() {
 			c.Writer.Header()[client.KeyHeader] = []string{c.stated.key.renewed(newest)}
 		}
@@ -75,6 +75,18 @@ func (c *Call) renewBasis(err error) error {
 		err = provider.Explain(away)
 	}
 	return err
+}
+
+// refuseEveryTry is for a refusal at the door that no earlier try can have passed. A client knows that by the answer's basis.
+func (c *Call) refuseEveryTry(ctx context.Context, refusal error) error {
+	if config := &c.server.config; c.statesBasis() && config.IndexLog.Available() == nil {
+		c.giveBasis(attempts.Newest(ctx, config.Index, config.IndexLog))
+	}
+	return refusal
+}
+
+func (c *Call) giveBasis(basis attempts.Basis) {
+	c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(basis), 10)}
 }
 
 // admitAgain is for a write that has been held. Its caller may have been revoked or suspended meanwhile, and that answered.
