@@ -119,6 +119,9 @@ func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) []s
 func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int64) (closed []string) {
 	old, now, present := p.Get(c.ID), p.Now(), p.Present()
 	for _, provider := range p.Charter().Providers {
+		if len(p.Terms(provider.ID)) == 0 {
+			continue
+		}
 		barred := func(v geo.Volume, priority int, after int64) bool {
 			return slices.ContainsFunc(p.Terms(provider.ID), func(terms Closure) bool {
 				return priority < min(terms.BelowPriority, 100) && max(terms.Start, after, v.Start) < min(terms.End, v.End)
@@ -139,7 +142,9 @@ func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int
 		if provider.ID != party && slices.ContainsFunc(whole.Volumes(), func(v geo.Volume) bool {
 			held := old != nil && old.Kind == Reservation && c.Priority >= old.Priority &&
 				(v.End <= now || bruteKeeps(old.Plan, plan(v), withoutPast(plan(v), now)))
-			return barred(plan(v).Shift(delay).Volume(0), c.Priority, after) && v.Start >= landsAt && !held
+			delayed := v
+			delayed.Start, delayed.End = v.Start+delay, v.End+delay
+			return barred(delayed, c.Priority, after) && v.Start >= landsAt && !held
 		}) {
 			closed = append(closed, provider.ID)
 		}

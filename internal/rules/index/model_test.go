@@ -204,10 +204,10 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			break
 		}
 		isOpen := least <= delay && delay <= window && !m.comesBackOntoADrone(p, c, delay)
-		if isOpen && window > 0 && p.PoolVersion() >= 6 {
-			isOpen = len(closedAt(p, party, c, c.Plan.Shift(missed), delay-missed, now)) == 0
+		isClosed := func() bool {
+			return p.PoolVersion() >= 6 && len(closedAt(p, party, c, c.Plan.Shift(missed), delay-missed, now)) > 0
 		}
-		if isOpen && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
+		if isOpen && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 && !isClosed() {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
