@@ -133,8 +133,11 @@ func (m *Import) Try(ctx context.Context, caller Standing, file *geozone.File) (
 	if err := m.admitAgain(ctx, caller); err != nil {
 		return nil, err
 	}
-	diff := m.compare(file)
-	err := cmp.Or(diff.clash, diff.checkDate(file))
+	diff, err := m.compareWhole(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	err = cmp.Or(diff.clash, diff.checkDate(file))
 	if m.replaces != "" {
 		err = cmp.Or(err, diff.checkEdition(m.replaces))
 	}
@@ -160,9 +163,14 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		return nil, err
 	}
 	for {
-		diff := m.compare(file)
-		if m.recall(ctx); m.earlier != nil {
-			return m.answerRepeat(diff)
+		diff, err := m.compareWhole(ctx, file)
+		if m.recall(ctx); err != nil && (m.earlier != nil || m.forgotten != nil) {
+			return nil, errUnfinished
+		} else if err != nil {
+			return nil, err
+		}
+		if m.earlier != nil {
+			return m.onceWritten(ctx, func() (*client.Imported, error) { return m.answerRepeat(diff) })
 		}
 		// Any try of this call that has switched has changed the set.
 		if _, firstTried := attempts.OriginOf(ctx).Named(); m.forgotten != nil && diff.from.Since > firstTried {
@@ -183,7 +191,7 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		case err != nil:
 			return nil, err
 		case v.Outcome.OK():
-			return m.answerSwitched(diff, v)
+			return m.onceWritten(ctx, func() (*client.Imported, error) { return m.answerSwitched(diff, v) })
 		case v.Outcome != index.Behind:
 			return nil, fail.OfVerdict(v)
 		}
@@ -228,6 +236,9 @@ func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference
 		}
 	}()
 	if err := m.stage(attempts.AsDuty(ctx), command.Sheaf, diff.stages); err != nil {
+		return nil, err
+	}
+	if err := m.proceedWhile(ctx, func() bool { return m.isSwitching() || command.IsLarge() && m.index.HasInstalments(m.proposer.Provider) }); err != nil {
 		return nil, err
 	}
 	for m.index.RestBefore(m.proposer.Provider, command) > 0 && m.proposer.Ready() == nil && ctx.Err() == nil {

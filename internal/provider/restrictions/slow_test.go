@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -78,4 +79,33 @@ func TestAnImportGivesUpOnASwitchThatIsNeverApplied(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALargeEditionIsWhollyInForceOnceItIsAnswered(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		large := largeEdition()
+		w.imports(large)
+		for name := range large {
+			large[name] += 10
+		}
+		w.imports(large)
+		require.EqualValues(w, len(large), w.far.Index.Usage("alpha").Entries)
+		w.holds(large)
+	})
+}
+
+func TestARepeatAtASiblingFinishesALargeEdition(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		large, basis := largeEdition(), w.far.Index.Seq()
+		ctx, cut := context.WithCancel(w.try("call", 0))
+		before[*index.Proceed](w, providertest.Deliver, cut)
+		_, err := send(ctx, w.near, w.file(large), nil)
+		w.fails(http.StatusGatewayTimeout, err)
+		require.True(w, w.near.Index.HasInstalments("alpha"))
+
+		done, err := send(w.try("call", basis), w.far, w.file(large), nil)
+		require.NoError(w, err)
+		require.Equal(w, client.ZoneAdded, done.Zones[0].Change)
+		w.holds(large)
+	})
 }

@@ -177,7 +177,7 @@ func BenchmarkImport(b *testing.B) {
 	idle := func() error { time.Sleep(2 * time.Second); return nil }
 	during("no zones", idle)
 	last := new(client.Imported)
-	for _, zones := range []int{10, 1000, 10_000} {
+	for _, zones := range []int{10, 1000, 50_000} {
 		set := fmt.Sprint(zones)
 		for edition, step := range []struct {
 			name    string
@@ -191,7 +191,7 @@ func BenchmarkImport(b *testing.B) {
 		}
 	}
 	during("all zones in force", idle)
-	during("lifting 10000", func() error {
-		return errOf(authority.LiftGeozones(b.Context(), "10000", client.ImportOptions{Replaces: last.Edition}))
+	during("lifting 50000", func() error {
+		return errOf(authority.LiftGeozones(b.Context(), "50000", client.ImportOptions{Replaces: last.Edition}))
 	})
 }

@@ -19,6 +19,8 @@ type account struct {
 	debt, debtAt int64
 	// restsUntil is the run time from which it may send a large Switch.
 	restsUntil int64
+	// instalments is what its last large Switch has yet to do, or nil.
+	instalments *instalments
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
 	// deeds keep the ids that it has used.
@@ -109,7 +111,7 @@ func (a *account) afford(q charter.Quotas, old, e *Entry) *Verdict {
 		return because(OverQuota, "%s may have %d hazards at once", a.id, q.Hazards)
 	case u.HeldM2Hours > max(was.HeldM2Hours, q.HeldKm2Hours*1_000_000):
 		return because(OverQuota, "%s may hold %d km²·h of airspace: cancel some, or ask for less", a.id, q.HeldKm2Hours)
-	case u.StoredBytes > max(was.StoredBytes, q.StoredMiB<<20) && e.Flight == ID{}:
+	case u.StoredBytes > max(was.StoredBytes, q.StoredMiB<<20+a.leavingBytes()) && e.Flight == ID{}:
 		return because(OverQuota, "%s may store %d MiB of plans: cancel some, or ask for less", a.id, q.StoredMiB)
 	}
 	return nil

@@ -67,7 +67,7 @@
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on
 //     searches, and account.go and quota.go on what it holds.
 //   - The charter, closed regions, restrictions and ids: rules.go, departed.go, notice.go and deeds.go.
-//   - Editions of geozones: sheaves.go, switch.go and sets.go.
+//   - Editions of geozones: sheaves.go, switch.go, instalments.go and sets.go.
 //   - What the ASTM F3548 registry, which wraps the index, needs of it: learn.go and offnominal.go.
 //   - Observers, checkpoints and old logs: changes.go, dates.go, hash.go, snapshot.go and editions.go.
 package index

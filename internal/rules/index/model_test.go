@@ -254,7 +254,7 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 		want = append(want, match)
 	}
 	scan := func(area *geo.Plan, after ID, most int) Page {
-		return p.state.Load().scan(area, after, most, &patience{ctx: context.Background()})
+		return p.state.Load().scan(new(Switching), area, after, most, &patience{ctx: context.Background()})
 	}
 	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, scan} {
 		page := query(area, ID{}, 2)
@@ -333,7 +333,7 @@ func TestPrepareReadsAndSnapshotsRunBesideApply(t *testing.T) {
 			c := g.commit("a", idOf(1), nil)
 			second.Check("a", c)
 			second.Query(c.Plan, ID{}, 10)
-			second.state.Load().scan(c.Plan, ID{}, 10, &patience{ctx: context.Background()})
+			second.state.Load().scan(new(Switching), c.Plan, ID{}, 10, &patience{ctx: context.Background()})
 			second.snapshot()
 		}
 	})

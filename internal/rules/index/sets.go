@@ -101,6 +101,8 @@ func importsInto(party, authority, set string) ID { return scoped(party, Importe
 // checkByHand refuses to replace or lift e by hand, if e is a zone that a later edition may have put there or kept.
 func (s *state) checkByHand(party string, e *Entry, named Token, basis uint64) *Verdict {
 	switch {
+	case s.halfWritten.Load().changes(e):
+		return halfWritten()
 	case s.version() < 5 || e.Notice.zone() == "":
 		return nil
 	case named == Token{} || named == anyToken:
@@ -109,6 +111,10 @@ func (s *state) checkByHand(party string, e *Entry, named Token, basis uint64) *
 		return because(Superseded, "the zone's set has been imported since this attempt was made: build it again")
 	}
 	return nil
+}
+
+func halfWritten() *Verdict {
+	return because(TooFast, "a large edition of geozones is still being written: try again shortly")
 }
 
 // changeByHand is for the moment before e, which may be nil or no zone, is replaced or lifted by hand.

@@ -5,6 +5,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -128,6 +129,8 @@ type sheaves struct {
 	// bytes is what each provider's take, and sum is the state's.
 	bytes map[string]int64
 	sum   *trailingSum
+	// isTaken reports whether a zone is one that only its Switch's instalments may remove.
+	isTaken func(*Entry) bool
 }
 
 // makeRoom reports whether a staged zone fits in its provider's quota. A node that dies in an import leaves its sheaf,
@@ -140,7 +143,7 @@ func (h *sheaves) makeRoom(e *Entry, quotaBytes int64) bool {
 		switch {
 		case next == nil, !idLess(endOfSheaf(next.ID), e.ID), passed == sheavesPassed:
 			return false
-		case next.Owner == e.Owner && next.Authority == e.Authority && next.Set() == e.Set():
+		case next.Owner == e.Owner && next.Authority == e.Authority && next.Set() == e.Set() && !h.isTaken(next):
 			h.remove(next)
 		default:
 			from, passed = endOfSheaf(next.ID), passed+1
@@ -168,27 +171,24 @@ func (h *sheaves) remove(e *Entry) {
 	h.bytes[e.Owner] -= e.storedBytes()
 }
 
-// take removes the zones numbered below count from one of party's sheaves, and returns them in order.
-func (h *sheaves) take(party string, d Sheaf, count int) (zones []*Entry) {
+// list returns the zones numbered below count in one of party's sheaves, in order.
+func (h *sheaves) list(party string, d Sheaf, count int) (zones []*Entry) {
 	last := d.place(party, count)
 	h.Ascend(row{id: d.place(party, 0)}, func(r row) bool {
 		within := idLess(r.id, last)
-		if within && r.entry.Owner == party {
+		if within {
 			zones = append(zones, r.entry)
 		}
 		return within
 	})
-	for _, e := range zones {
-		h.remove(e)
-	}
-	return zones
+	return slices.DeleteFunc(zones, func(e *Entry) bool { return e.Owner != party })
 }
 
 // expire drops a few zones of the sheaves that have waited too long.
 func (h *sheaves) expire(run int64) {
 	for range expiryBudget / entryWork {
 		oldest, found := h.Min()
-		if !found || run-openedAt(oldest.id) <= sheafLife {
+		if !found || run-openedAt(oldest.id) <= sheafLife || h.isTaken(oldest.entry) {
 			return
 		}
 		h.remove(oldest.entry)

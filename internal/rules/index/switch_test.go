@@ -2,9 +2,11 @@ package index
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -104,8 +106,8 @@ func TestASwitchThatIsRefusedChangesNothing(t *testing.T) {
 func TestASwitchKeepsWithinTheQuota(t *testing.T) {
 	p := newPool(t, func(c *charter.Charter) { c.Quotas.StoredMiB = 1 })
 	const zones = 2000 // Over half of the quota.
-	p.must(Done, "a", p.staging(cells(zones, 0)...))
-	p.must(Done, "a", p.staging(cells(zones, 1)...))
+	p.switchWhole(Done, p.staging(cells(zones, 0)...))
+	p.switchWhole(Done, p.staging(cells(zones, 1)...))
 	more := p.staging()
 	for more.Zones < zones {
 		p.must(Done, "a", &Stage{Sheaf: more.Sheaf, Number: more.Zones, Authority: "fire", ID: zoneIDOf(zones + more.Zones), Notice: &Notice{Zone: "land/x"}, Plan: plan(pad(0, hour))})
@@ -122,7 +124,7 @@ func TestAProviderRestsBetweenLargeSwitches(t *testing.T) {
 		for n := range lifts {
 			c.Lifts = append(c.Lifts, zoneIDOf(n))
 		}
-		p.must(want, "a", c)
+		p.switchWhole(want, c)
 		p.reload()
 	}
 	switchTo(Done, 10_000)
@@ -134,9 +136,9 @@ func TestAProviderRestsBetweenLargeSwitches(t *testing.T) {
 }
 
 func TestNoReadSeesHalfOfASwitch(t *testing.T) {
-	const zones = 300
+	const zones = fewZones
 	p := newPool(t)
-	p.must(Done, "a", p.staging(cells(zones, 0)...))
+	p.switchWhole(Done, p.staging(cells(zones, 0)...))
 	var over atomic.Bool
 	var readers sync.WaitGroup
 	area := plan(rectangle(-100, 900, 100*zones+100, 200, 0, hour))
@@ -153,7 +155,7 @@ func TestNoReadSeesHalfOfASwitch(t *testing.T) {
 		}
 	})
 	for shift := 1; shift < 20 && !t.Failed(); shift++ {
-		p.must(Done, "a", p.staging(cells(zones, shift)...))
+		p.switchWhole(Done, p.staging(cells(zones, shift)...))
 	}
 	over.Store(true)
 	readers.Wait()
@@ -166,7 +168,7 @@ func TestAnEarlierFormatHasNoSheaves(t *testing.T) {
 	require.ErrorIs(t, err, errEncoding)
 }
 
-// BenchmarkSwitch times the ordered step of an edition that changes every zone, until the spatial index has caught up.
+// BenchmarkSwitch times the ordered step of an edition that changes every zone, until the spatial index has caught up. It reports the longest commands too.
 func BenchmarkSwitch(b *testing.B) {
 	for _, size := range []struct{ zones, days int }{{1000, 1}, {10_000, 1}, {50_000, 1}, {1000, 70}, {10_000, 70}} {
 		b.Run(fmt.Sprintf("zones=%d/days=%d", size.zones, size.days), func(b *testing.B) {
@@ -185,7 +187,16 @@ func BenchmarkSwitch(b *testing.B) {
 				if shift > 0 {
 					b.StartTimer()
 				}
+				began := time.Now()
 				p.must(Done, "a", c)
+				b.ReportMetric(time.Since(began).Seconds()*1e3, "switch-ms")
+				var parts []time.Duration
+				for began = time.Now(); p.HasInstalments("a"); began = time.Now() {
+					p.must(Done, "a", &Proceed{})
+					parts = append(parts, time.Since(began))
+				}
+				slices.Sort(parts)
+				b.ReportMetric(parts[len(parts)*9/10].Seconds()*1e3, "part-p90-ms")
 				p.state.Load().sky.settle()
 			}
 		})
@@ -204,8 +215,8 @@ func TestAnEditionOfFewZonesWithManyPartsEarnsARest(t *testing.T) {
 	p := newPool(t)
 	understated := p.staging(intricate...)
 	understated.Parts = 0
-	p.must(Behind, "a", understated)
+	p.switchWhole(Behind, understated)
 	require.Zero(t, p.Cursor())
-	p.must(Done, "a", p.staging(intricate...))
+	p.switchWhole(Done, p.staging(intricate...))
 	require.Positive(t, p.RestBefore("a", &Switch{Zones: fewZones + 1}))
 }

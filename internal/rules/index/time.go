@@ -43,6 +43,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		s.lapseTickets()
 		s.lapseClaims()
 		s.expire()
+		s.proceed()
 		s.sky.settleSoon()
 		return &Verdict{Outcome: Done}
 	}

@@ -117,11 +117,19 @@ func (l *link) correct(f found, wanted func(part) bool) {
 }
 
 // search returns the references that met the probe at one moment during the call.
-func (m *Machine) search(ctx context.Context, q *probe) (found, error) {
-	f, err := m.atOneMoment(
-		func(s *state) (found, error) { return s.gather(ctx, m.index, q) },
-		func(p part) bool { return ctx.Err() == nil && q.meets(p.shape) },
-	)
+func (m *Machine) search(ctx context.Context, q *probe) (f found, _ error) {
+	err := m.index.ReadWhole(ctx, func(h *index.Switching) (waits bool, err error) {
+		f, err = m.atOneMoment(
+			func(s *state) (found, error) { return s.gather(ctx, m.index, q) },
+			func(p part) bool { return ctx.Err() == nil && q.meets(p.shape) },
+		)
+		for id, r := range f {
+			if waits = waits || h.Awaits(r.Entry); h.Hides(r.Entry) {
+				delete(f, id)
+			}
+		}
+		return waits, err
+	})
 	if err != nil {
 		return nil, err
 	}

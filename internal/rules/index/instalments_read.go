@@ -1,0 +1,108 @@
+package index
+
+// This file shows a query one whole edition of geozones, while a large one is being written (instalments.go).
+//
+// While it closes sky, a query that meets nothing which it has written has found just the old edition.
+// Any other waits. While it opens sky, the new edition is all there, and a query leaves out the rest.
+
+import "context"
+
+// Switching has the editions that are half written. It is replaced whenever one of them begins a chore or finishes.
+type Switching struct {
+	editions []*instalments
+	replaced chan struct{}
+}
+
+// showSwitching comes between the last write of one chore and the first of the next.
+func (s *state) showSwitching() {
+	next := &Switching{replaced: make(chan struct{})}
+	for _, a := range s.accounts {
+		if w := a.instalments; w != nil && w.chore != dropping {
+			next.editions = append(next.editions, w)
+		}
+	}
+	if old := s.halfWritten.Swap(next); old != nil {
+		close(old.replaced)
+	}
+}
+
+// Awaits reports whether a query that has found e must wait.
+func (h *Switching) Awaits(e *Entry) bool {
+	for _, w := range h.editions {
+		if w.chore == closing && e.Cursor > w.after && (w.holds(e) || w.isCover(e)) {
+			return true
+		}
+	}
+	return false
+}
+
+// closesSky is for a query that cannot tell what it has found on other pages.
+func (h *Switching) closesSky() bool {
+	for _, w := range h.editions {
+		if w.chore == closing {
+			return true
+		}
+	}
+	return false
+}
+
+// Hides reports whether a query leaves e out.
+func (h *Switching) Hides(e *Entry) bool {
+	for _, w := range h.editions {
+		if w.chore != closing && (w.isCover(e) || w.holds(e) && isAmong(w.lifts, e.ID)) {
+			return true
+		}
+	}
+	return false
+}
+
+// writesTo returns the instalments that are changing a set, or nil.
+func (h *Switching) writesTo(authority, set string) *instalments {
+	for _, w := range h.editions {
+		if w.writesTo(authority, set) {
+			return w
+		}
+	}
+	return nil
+}
+
+// changes reports whether e is a cover, or a zone of a set that is being changed.
+func (h *Switching) changes(e *Entry) bool {
+	for _, w := range h.editions {
+		if w.holds(e) || w.isCover(e) {
+			return true
+		}
+	}
+	return false
+}
+
+// ReadWhole calls read until that has run within one Switching, and has not asked to wait. It fails as read does, or once ctx ends.
+func (x *Index) ReadWhole(ctx context.Context, read func(*Switching) (waits bool, err error)) error {
+	for {
+		h := x.state.Load().halfWritten.Load()
+		waits, err := read(h)
+		switch {
+		case err != nil:
+			return err
+		case x.state.Load().halfWritten.Load() != h:
+		case !waits:
+			return nil
+		default:
+			select {
+			case <-h.replaced:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// IsSwitching reports whether an edition of a set is half written.
+func (x *Index) IsSwitching(authority, set string) bool {
+	return x.state.Load().halfWritten.Load().writesTo(authority, set) != nil
+}
+
+// HasInstalments reports whether a provider's last large Switch has work left. Its next must wait for that.
+func (x *Index) HasInstalments(party string) bool {
+	return fromAccount(x, party, func(a *account) bool { return a.instalments != nil })
+}
