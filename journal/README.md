@@ -145,7 +145,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [shifts](shifts.md) | Moving a day's flights at once | In force |
 | [geozones](geozones.md) | Restrictions, and reading geozones | Partly superseded by [switching-editions](switching-editions.md) |
 | [imports-beside-other-changes](imports-beside-other-changes.md) | What an import left alone | Superseded by [switching-editions](switching-editions.md) |
-| [switching-editions](switching-editions.md) | An edition of geozones is staged, and switched to in one command | In force |
+| [switching-editions](switching-editions.md) | An edition of geozones is staged, and switched to in one command | Partly superseded by [instalments](instalments.md) |
+| [instalments](instalments.md) | A large edition is decided at once, and written a part at a time | In force |
 | [naming-an-edition](naming-an-edition.md) | Whatever opens a set's sky names what it replaces | In force |
 
 ## A provider's book

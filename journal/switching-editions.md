@@ -4,6 +4,8 @@ It replaces "Re-importing with no gap" in [geozones](geozones.md), and [what an 
 
 Its order of imports, by when each began, has been replaced: see [naming an edition](naming-an-edition.md).
 
+A large edition is no longer written in that one command: see [instalments](instalments.md).
+
 ## The problem
 
 An import wrote one zone at a time. So it needed a turn in the fence to keep out other imports, stand-ins to keep sky closed between two writes, each node's memory of changes by hand, and four kinds of note in the book. Each guard left a gap, and the README listed five. In the worst, an older import whose upload stalled lifted a newer edition's prohibited zone, and a flight was cleared there. That was shown on real processes with the command line.

@@ -22,7 +22,7 @@ A reading of the manual of 89deb96 found 48 places where it promised less than a
 | Which reports keep sky | Price; listed | A place stands for the reports that are not logged. One that a slower clock dates keeps its place until the next. `AFalseReportFreesATruePlace` |
 | Who can move a drone | Listed | Only a provider that it has shown its pass (gate). `ALiarMisjudgesASignedReport` |
 | Ten times the peak | No promise | It is a figure, and the README says that this release has not carried it |
-| Switching an edition of geozones | Restored for streams; listed | The pause remains. `ALargeEditionIsWrittenInOneOrderedStep` |
+| Switching an edition of geozones | Restored for streams; listed | The pause has since gone: see [instalments](instalments.md) |
 | Reports need `time` and `ground` | Price | Without them, a repeat passes for a new position, and a drone that hovers for one that waits |
 | What rivals see of a stray, and of a book's nodes | Listed; price | `RivalsSeeEachPositionOfAStray`. The pool must witness holders |
 | Time with three providers up | Price; listed | Freeing sky late keeps three wrong clocks from freeing it early. `AClockThatRestartsFastHoldsUpItsRivals`, `ThreeMachinesThatSleepLeaveThePresentBehind` |

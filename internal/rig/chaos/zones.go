@@ -21,6 +21,8 @@ import (
 
 const (
 	zoneLane, zoneCells, zoneNames = 20, 4, 6
+	// One edition in largeOneIn has moreZones, and so is written in instalments.
+	largeOneIn, moreZones = 6, 210
 	// The second import starts up to importsApart after the first, and queries come lookAtZonesEvery.
 	importsApart, lookAtZonesEvery = 40 * time.Millisecond, 5 * time.Millisecond
 )
@@ -30,6 +32,11 @@ func (s *street) edition(number int) check.Edition {
 	e := check.Edition{fmt.Sprint("N", number): s.away(zoneLane, 0).Polygon[0]}
 	for cell, name := range rand.Perm(zoneNames)[:zoneCells] {
 		e[fmt.Sprint("Z", name)] = s.away(float64(zoneLane+cell), 0).Polygon[0]
+	}
+	if rand.N(largeOneIn) == 0 {
+		for name := range moreZones {
+			e[fmt.Sprint("M", name)] = s.away(float64(zoneLane+rand.N(zoneCells)), 0).Polygon[0]
+		}
 	}
 	return e
 }
