@@ -27,3 +27,13 @@ The rival is now told within 2 turns, and the swarm's operator within 20.
 ## What is left
 
 The swarm's own flags still take as long to find. A new stream of its operator waits for all of them, since it calls clear every flight that it does not begin with.
+
+## A second spatial index after all
+
+The turns kept news prompt, but every node still searched the whole swarm under each hazard that moved. With 3,000 strays that was 61% of a rival's processor time: see [the bug](bugs/swarm-makes-work-for-rivals.md).
+
+A node's copy of the index now keeps its own provider's flights in a spatial index of their own, beside the one for ranked entries. It is filled by the same settling and the same load, so it cannot miss a flight that the main one has. The tracker and the timelines search it alone. A stray among 300 cost a rival 16 times as much counted work as one among 10, and now costs the same.
+
+The earlier attempt had failed because cheap searches no longer made the tracker skip a swarm's queue, while each still counted as 20 µs. These count as 3 µs at least, and set no timer, so 1,200 of them fit in one turn.
+
+It costs 32 bytes for each of a provider's own volumes, and one more insertion for each of its own plans, outside the ordered step. The swarm's own provider still finds every drone under every hazard, and is left to the turns above.

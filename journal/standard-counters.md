@@ -50,3 +50,17 @@ The rise is now 6 to 15%, where it was 12 to 71%.
 | 25 | 4.0, 3.8 | 22.4, 13.6 | 50, 63 |
 
 The first three were worse every time, on an overloaded machine and before 5941ab7 removed an allocation for each notice. The last five show no slowdown (median p99 17.5 without, 14.4 with), but their spread is far wider than 10%, so they do not prove the bound. The five nodes used about one more core in all, before and after that change.
+
+## Thousands of different subscriptions over one place
+
+Crowds did nothing for 20,000 subscriptions with different boxes and times over one hub. Each change there took 0.5 to 0.6 ms, and [larger crowds did not help](bugs/many-small-subscriptions-at-a-hub.md).
+
+| Option | Verdict |
+|---|---|
+| A default limit for each subject | Not built. A busy area must carry 10,000, and a provider has many subjects |
+| A tree of scopes, with a shared counter at each branch | Not built. A scope has six bounds, so a change cuts through thousands of branches |
+| **Count 512 changes at once** | Chosen. It changes no count, hash or format |
+
+A change that would touch over 128 of one provider's crowds and rows is put in that provider's arrears. When there are 512, they are sorted by each bound, with a running set of bits. Each subscription then takes seven look-ups, and counts the bits that all have. One that is read, changed or ended in between goes through the arrears by itself, so such events cannot force a count of all.
+
+`BenchmarkAChangeAtACrowdedHub` went from about 550 µs to 36, on a busy machine. The subscriber's own nodes must still list everyone whom they notify, so there a change costs as much as before. That cost is the subscriber's own.

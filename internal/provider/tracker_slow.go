@@ -90,15 +90,15 @@ func (t *tracker) slowly(share string, search func(*index.Reader)) {
 // It returns false if that needs a slow search, and the share has no room for one.
 func (t *tracker) underneath(e *index.Entry, share string) bool {
 	mark := func(r *index.Reader, stale func(index.ID)) error {
-		others, err := r.Overlapping(e)
-		for _, other := range others {
-			if t.p.flights.Owns(other) {
-				stale(other.ID)
-			}
+		flights, err := r.FlightsUnder(e)
+		for _, flight := range flights {
+			stale(flight.ID)
 		}
 		return err
 	}
-	if t.quickly(func(r *index.Reader) error { return mark(r, t.markStale) }) {
+	r := t.p.index.Glance(quickSearch)
+	err := mark(r, t.markStale)
+	if t.worked += max(r.Cost(), leastUnderWork); err == nil {
 		return true
 	}
 	if !t.slow.hasRoom(share) {

@@ -17,6 +17,8 @@ import (
 const (
 	// turnWork is how much searching one operator gets in each half of a turn, and leastWork what any search counts for.
 	turnWork, leastWork = 5 * time.Millisecond, 20 * time.Microsecond
+	// leastUnderWork is that for a search under an entry, which meets only own flights and seldom any.
+	leastUnderWork = 3 * time.Microsecond
 	// shortQueue is the work of a queue that is never worth skipping.
 	shortQueue = 50 * time.Millisecond
 )

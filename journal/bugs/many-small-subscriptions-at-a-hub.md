@@ -1,4 +1,4 @@
-# Many small subscriptions make each change at a hub costly (open)
+# Many small subscriptions make each change at a hub costly
 
 **Found by.** The work on [tolls](../tolls.md).
 
@@ -18,4 +18,6 @@ Neither was kept. Members with different times must still be counted one by one,
 
 Two more were weighed and not built. A limit of 2,000 over one place would refuse the 10,000 subscriptions that a busy area must carry. A toll on the change would let a subscriber throttle its rivals' writes.
 
-**Test.** `TestKnownIssueManySmallSubscriptionsMakeEachChangeAtAHubCostly`.
+**Fix.** Such changes are counted 512 at a time: see [the counters](../standard-counters.md#thousands-of-different-subscriptions-over-one-place).
+
+**Test.** `TestAChangeAtACrowdedHubTouchesFewCounters`, `TestArrearsAreCountedAsIfOneByOne`.

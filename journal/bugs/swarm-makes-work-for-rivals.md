@@ -1,4 +1,4 @@
-# A swarm of strays makes work for every rival (open)
+# A swarm of strays makes work for every rival
 
 **Found by** independent testing on real processes.
 
@@ -22,7 +22,7 @@ Every filing was cleared. How much of that wait would remain with a machine for 
 
 The test passed once it was given two more turns to empty that queue. But the cheap comparisons no longer made the tracker skip a swarm's queue, so a rival's stray waited behind it. `TestAStrayIsToldInAFewTurnsWhoeverElseHasASwarm` failed, with three turns where two are allowed. It also did nothing for a provider with more flights, for timelines, or for the swarm's own provider. It was withdrawn, since a flag that comes later is worse than a filing that does.
 
-**Fixes left to try.** None of these was built.
+**Fixes that were left to try.**
 
 | Option | Why not yet |
 |---|---|
@@ -30,4 +30,6 @@ The test passed once it was given two more turns to empty that queue. But the ch
 | Pausing between searches | It delays a true flag, which matters more than a filing's wait |
 | Refusing or slowing the reports | A stray's hazard must follow its drone |
 
-**Test.** `TestKnownIssueASwarmOfStraysMakesWorkForEveryRival` counts the tracker's work. One stray among 300 costs a rival 16 times as much as one among 10.
+**Fix.** Each node searches a spatial index of its own flights alone: see [news beside a swarm](../news-beside-a-swarm.md#a-second-spatial-index-after-all).
+
+**Test.** `TestAStrayCostsARivalNoMoreInALargeSwarm`.

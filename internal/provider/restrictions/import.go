@@ -238,7 +238,9 @@ func (m *Import) switchTo(ctx context.Context, caller Standing, diff *difference
 	if err := m.stage(attempts.AsDuty(ctx), command.Sheaf, diff.stages); err != nil {
 		return nil, err
 	}
-	if err := m.proceedWhile(ctx, func() bool { return m.isSwitching() || command.IsLarge() && m.index.HasInstalments(m.proposer.Provider) }); err != nil {
+	if err := m.proceedWhile(ctx, func() bool {
+		return m.isSwitching() || command.IsLarge() && m.index.HasInstalments(m.proposer.Provider)
+	}); err != nil {
 		return nil, err
 	}
 	for m.index.RestBefore(m.proposer.Provider, command) > 0 && m.proposer.Ready() == nil && ctx.Err() == nil {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/news"
-	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -122,10 +121,8 @@ func (s *Steps) glanceAt(cause *index.Entry) *index.Reader {
 func (s *Steps) flightsNear(c causeChange) (flights []*index.Entry) {
 	for _, cause := range []*index.Entry{c.Old, c.New} {
 		if news.MayFlag(cause) {
-			under, _ := s.glanceAt(cause).Overlapping(cause)
-			flights = append(flights, slices.DeleteFunc(under, func(e *index.Entry) bool {
-				return !records.IsFlightOf(s.provider, e) || slices.Contains(flights, e)
-			})...)
+			under, _ := s.glanceAt(cause).FlightsUnder(cause)
+			flights = append(flights, slices.DeleteFunc(under, func(e *index.Entry) bool { return slices.Contains(flights, e) })...)
 		}
 	}
 	return flights

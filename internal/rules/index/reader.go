@@ -157,6 +157,12 @@ func (r *Reader) Overlapping(e *Entry) ([]*Entry, error) {
 	return result(r, v.read(r.s, r.meter).entries(geo.Always))
 }
 
+// FlightsUnder is Overlapping for the flights of the provider that the index serves. Its cost does not depend on rivals' entries.
+func (r *Reader) FlightsUnder(e *Entry) ([]*Entry, error) {
+	v := &survey{request: request{purpose: forFlights, self: e.ID, asked: e.Plan}}
+	return result(r, v.read(r.s, r.meter).entries(geo.Always))
+}
+
 // Standing returns a reservation's flags and what it outranks. Others have none.
 func (r *Reader) Standing(e *Entry) (Standing, error) {
 	if e.Kind != Reservation || e.State.Closed() {

@@ -28,6 +28,7 @@ const (
 	forStanding                // the same, less its own priority, which a plan in force overlaps only if that is Shared
 	forListing                 // every entry, and no claim or hold
 	forClosures                // restrictions alone
+	forFlights                 // the flights of the provider that this copy serves
 )
 
 // request is what a survey is asked.
@@ -151,6 +152,8 @@ func (v *survey) find(q *searcher, delay int64, sh *shape) {
 	among := &v.s.sky.index
 	if v.purpose == forClosures || v.purpose == forStanding && v.rivalry.priority == 0 {
 		among = &v.s.sky.ranked
+	} else if v.purpose == forFlights {
+		among = &v.s.sky.flights
 	}
 	q.Seek(among, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
 		if c.Value.born <= v.lastMove {
@@ -220,6 +223,9 @@ func (v *survey) catchUp() bool {
 	}
 	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.lastMove) })
 	for _, a := range arrivals {
+		if v.purpose == forFlights && !a.slot.entry.Load().IsFlightOf(v.s.sky.provider) {
+			continue
+		}
 		if longer > 0 && v.meter.Replicated() {
 			// A plan that the sweep might have met may change its course, and so its cost.
 			v.meter.Spend((v.swept.searches + 2*v.first.Runs()) * a.shape.Stacks * space.VolumeWork)

@@ -60,13 +60,20 @@ func (x *Index[T]) remove(grains []uint, box geo.Box, value T) {
 
 // Search visits each value whose box meets the given one. visit must not change the index.
 func (x *Index[T]) Search(box geo.Box, visit func(geo.Box, T)) {
+	x.While(box, func(b geo.Box, value T) bool {
+		visit(b, value)
+		return true
+	})
+}
+
+// While is Search until visit returns false, and then returns false too.
+func (x *Index[T]) While(box geo.Box, visit func(geo.Box, T) bool) bool {
 	for i, b := range x.boxes {
 		switch {
 		case !b.Meets(box):
-		case len(x.values) > 0:
-			visit(b, x.values[i])
-		default:
-			x.branches[i].Search(box, visit)
+		case len(x.values) > 0 && !visit(b, x.values[i]), len(x.values) == 0 && !x.branches[i].While(box, visit):
+			return false
 		}
 	}
+	return true
 }

@@ -18,6 +18,7 @@ type crowdKey struct {
 // concerns them all is counted once.
 type crowd struct {
 	crowdKey
+	group   *group
 	members []int32 // rows of the table; never empty
 	// shared is part of each member's count.
 	shared uint32

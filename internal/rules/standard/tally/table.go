@@ -27,26 +27,37 @@ type frozen struct {
 	digest [32]byte
 }
 
-// table is a list that events are played on. Its rows' counts lack what their crowds share.
+// table is a list that events are played on. Its rows' counts lack what their crowds share, and what is in arrears (arrears.go).
 type table struct {
 	list
 	memberships []membership // beside rows
 	places      map[index.ID]int
 	crowds      map[crowdKey]*crowd
-	areas       boxes.Index[*crowd]
+	groups      map[string]*group // by provider
 	round       uint64
+	// touched counts the work so far, in crowds and rows.
+	touched int
+	// met is room for the crowds that a change meets.
+	met []*crowd
 	// scratch spares each audience from growing its list.
 	scratch []Notice
 }
 
-// membership says that a row is crowd.members[at].
+// membership says that a row is crowd.members[at]. It joined after so many of its group's arrears.
 type membership struct {
-	crowd *crowd
-	at    int
+	crowd     *crowd
+	at, after int
+}
+
+// group is one provider's subscriptions.
+type group struct {
+	areas boxes.Index[*crowd]
+	// arrears are changes that have yet to be counted for them.
+	arrears []event
 }
 
 func newTable(from list) *table {
-	t := &table{list: from, memberships: make([]membership, len(from.rows)), places: make(map[index.ID]int, len(from.rows)), crowds: map[crowdKey]*crowd{}}
+	t := &table{list: from, memberships: make([]membership, len(from.rows)), places: make(map[index.ID]int, len(from.rows)), crowds: map[crowdKey]*crowd{}, groups: map[string]*group{}}
 	for i, who := range t.who {
 		t.places[who.ID] = i
 		t.join(i)
@@ -55,10 +66,13 @@ func newTable(from list) *table {
 }
 
 func (t *table) count(i int) uint32 {
-	return (t.rows[i].count + t.memberships[i].crowd.shared) & math.MaxInt32 // The standard's type is a signed one.
+	return (t.rows[i].count + t.memberships[i].crowd.shared + t.owed(i)) & math.MaxInt32 // The standard's type is a signed one.
 }
 
 func (t *table) freeze() *frozen {
+	for _, g := range t.groups {
+		t.payArrears(g)
+	}
 	f := &frozen{list: list{slices.Clone(t.rows), slices.Clone(t.who)}}
 	for i := range f.rows {
 		f.rows[i].count = t.count(i)
@@ -74,12 +88,15 @@ func (t *table) join(i int) {
 	key := crowdKey{boxes.Rounded(t.rows[i].scope.Box, crowdBits), t.who[i].Provider}
 	c := t.crowds[key]
 	if c == nil {
-		c = &crowd{crowdKey: key}
+		if t.groups[key.provider] == nil {
+			t.groups[key.provider] = new(group)
+		}
+		c = &crowd{crowdKey: key, group: t.groups[key.provider]}
 		t.crowds[key] = c
-		t.areas.Insert(key.box, c)
+		c.group.areas.Insert(key.box, c)
 	}
 	t.rows[i].count -= c.shared
-	t.memberships[i], c.members, c.stale = membership{c, len(c.members)}, append(c.members, int32(i)), true
+	t.memberships[i], c.members, c.stale = membership{c, len(c.members), len(c.group.arrears)}, append(c.members, int32(i)), true
 }
 
 // leave undoes join.
@@ -91,7 +108,7 @@ func (t *table) leave(i int) {
 	c.members, c.stale = c.members[:last], true
 	if last == 0 {
 		delete(t.crowds, c.crowdKey)
-		t.areas.Remove(c.box, c)
+		c.group.areas.Remove(c.box, c)
 	}
 }
 
@@ -135,26 +152,47 @@ func (t *table) change(e *event) {
 	e.audience = nil // The event outlives the answer.
 	t.round++
 	t.scratch = t.scratch[:0]
-	visit := func(_ geo.Box, c *crowd) {
-		if c.visited != t.round {
-			c.visited = t.round
-			t.tell(c, e, audience != nil && (audience.Provider == "" || audience.Provider == c.provider))
+	for provider, g := range t.groups {
+		listed, most := audience != nil && (audience.Provider == "" || audience.Provider == provider), mostAtOnce
+		if listed {
+			most = math.MaxInt
+			t.payArrears(g)
 		}
-	}
-	t.areas.Search(e.scope.Box, visit)
-	if e.other != e.scope.Box {
-		t.areas.Search(e.other, visit)
+		if !t.meet(g, e, most) {
+			t.putInArrears(g, e)
+			continue
+		}
+		for _, c := range t.met {
+			t.tell(c, e, listed)
+		}
 	}
 	if len(t.scratch) > 0 {
 		audience.notices = slices.Clone(t.scratch)
 	}
 }
 
+// meet lists the crowds of a group that a change meets. It returns false if they would take more than so much work.
+func (t *table) meet(g *group, e *event, most int) bool {
+	t.met = t.met[:0]
+	work := 0
+	visit := func(_ geo.Box, c *crowd) bool {
+		if c.visited == t.round {
+			return true
+		}
+		if c.visited, t.met = t.round, append(t.met, c); c.stale {
+			c.measure(t.rows)
+		}
+		work, t.touched = work+1, t.touched+1
+		if (c.disjoint || !e.concerns(&c.all)) && e.concerns(&c.any) {
+			work += len(c.members)
+		}
+		return work <= most
+	}
+	return g.areas.While(e.scope.Box, visit) && (e.other == e.scope.Box || g.areas.While(e.other, visit))
+}
+
 // tell counts a change for the members that it concerns, and lists them in scratch if asked.
 func (t *table) tell(c *crowd, e *event, listed bool) {
-	if c.stale {
-		c.measure(t.rows)
-	}
 	everyone := !c.disjoint && e.concerns(&c.all)
 	if everyone {
 		c.shared++
@@ -162,6 +200,7 @@ func (t *table) tell(c *crowd, e *event, listed bool) {
 	if everyone && !listed || !e.concerns(&c.any) {
 		return
 	}
+	t.touched += len(c.members)
 	for _, i := range c.members {
 		if !everyone {
 			if !e.concerns(&t.rows[i].scope) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -35,7 +34,8 @@ func rivalsWorkForAStray(t *testing.T, drones int) (work int64) {
 	return work
 }
 
-func TestKnownIssueASwarmOfStraysMakesWorkForEveryRival(t *testing.T) {
+func TestAStrayCostsARivalNoMoreInALargeSwarm(t *testing.T) {
 	few, many := rivalsWorkForAStray(t, 10), rivalsWorkForAStray(t, 300)
-	known.Issue(t, many <= 3*few, "a stray cost a rival %d units of work among 10 others, and %d among 300", few, many)
+	require.Positive(t, few)
+	require.LessOrEqual(t, many, 3*few)
 }
