@@ -33,12 +33,37 @@ func Replace(path string, fill func(*os.File) error) error {
 	return sync(filepath.Dir(path))
 }
 
+// pieceBytes is the most that WriteFile leaves unsynced. A log's sync on the same disk may have to wait for all of that.
+const pieceBytes = 512 << 10
+
 // WriteFile is Replace for content that is at hand.
 func WriteFile(path string, content []byte) error {
-	return Replace(path, func(file *os.File) error {
-		_, err := file.Write(content)
+	return Replace(path, func(file *os.File) (err error) {
+		for ; len(content) > pieceBytes && err == nil; content = content[pieceBytes:] {
+			if _, err = file.Write(content[:pieceBytes]); err == nil {
+				err = file.Sync()
+			}
+		}
+		if err == nil {
+			_, err = file.Write(content)
+		}
 		return err
 	})
+}
+
+// Link gives a file a second name, in the place of any file that has it. Where that cannot be done, it makes a copy.
+func Link(from, to string) error {
+	if err := os.Remove(to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if os.Link(from, to) == nil {
+		return sync(filepath.Dir(to))
+	}
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return WriteFile(to, content)
 }
 
 // Rename gives a file or folder another name in the same folder.

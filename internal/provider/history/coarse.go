@@ -87,6 +87,14 @@ func (m *minute) findCoarse() {
 	}
 }
 
+// box holds all of a holding's volumes.
+func (h holding) box() geo.Box {
+	if h.Coarse != nil {
+		return h.Coarse.Box
+	}
+	return h.entry.Plan.BoxAround(0, h.entry.Plan.Len())
+}
+
 // isIn reports whether a holding may have had a volume in an area.
 func (h holding) isIn(area *geo.Plan) bool {
 	if h.Coarse != nil {

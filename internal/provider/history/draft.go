@@ -108,7 +108,7 @@ func (h *History) signDrafts(ctx context.Context, isCertified func(cursor uint64
 }
 
 func (h *History) sign(d *draft, l label) error {
-	p, err := h.unsigned.read(l)
+	p, err := h.unsigned.head(l)
 	if errors.Is(err, os.ErrNotExist) || err == nil && sha256.Sum256(statement(&p.HistoryPage)) != d.Sum {
 		return nil // It was signed before a restart, or has been pruned or replaced.
 	} else if err != nil {

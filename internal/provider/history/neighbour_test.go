@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -44,11 +43,8 @@ func askBesideLargeFlights(t *testing.T) (took [2]uint64) {
 	return took
 }
 
-func TestAMinuteIsDecodedOnceForAllWhoAsk(t *testing.T) {
-	require.Less(t, askBesideLargeFlights(t)[1], uint64(farAwayBytes))
-}
-
-func TestKnownIssueTheFirstQuestionAboutAMinuteDecodesEveryFlightInIt(t *testing.T) {
-	took := askBesideLargeFlights(t)[0]
-	known.Issue(t, took < farAwayBytes, "a question about one small flight took %d MiB, for large flights far away", took>>20)
+func TestAQuestionDecodesNoLargeFlightThatIsFarAway(t *testing.T) {
+	for _, took := range askBesideLargeFlights(t) {
+		require.Less(t, took, uint64(farAwayBytes))
+	}
 }

@@ -102,7 +102,7 @@ func (h *History) addProof(from int64, offered []client.Signature) (done bool, e
 	if i == len(labels) || labels[i].from != from {
 		return err == nil, err
 	}
-	p, err := h.shelf.read(labels[i])
+	p, err := h.shelf.head(labels[i])
 	if err != nil {
 		return false, err
 	}
@@ -116,5 +116,5 @@ func (h *History) addProof(from int64, offered []client.Signature) (done bool, e
 		return false, nil
 	}
 	p.CharterVersion, p.Signatures = c.Version, append(slices.Collect(maps.Values(added)), old...)
-	return true, h.shelf.put(p, labels[i].settled)
+	return true, h.shelf.putHead(labels[i], p, labels[i].settled)
 }

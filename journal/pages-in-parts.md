@@ -1,0 +1,33 @@
+# A page is in order of place, and its body is written once
+
+## The problems
+
+**A first question read everything.** It unpacked every page since the hour began, decoded every holding of the minute, and hashed them all for one proof. That took 2.3 s for 30,000 flights, and [seconds for a neighbour's large plans](bugs/history-slowed-by-a-neighbour.md).
+
+**A page was written five times.** Two dense runs stalled for the disk about 3 s after a minute's turn, with syncs of 50 to 190 ms. Reading the code gave a likely cause. A node wrote its draft, read that back, and packed and wrote it again as a signed page. It then copied the whole file for each of the next three signatures, since the head and the body shared a file. Each copy was synced in one piece, and the one before it deleted. All nodes begin within 3 s of the turn, and signatures are asked for 0.5, 1.5 and 3.5 s after that.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Store each leaf's hash and box beside the page | Not built. That is 48 bytes for every holding in every minute, so 50,000 permanent zones would add 3.5 GB a day |
+| Store a hash and a box for runs of leaves, in the order of cursors | Not built. It sets large plans apart, but the box of 32 flights that were filed together is the whole metro |
+| **The same, with the leaves in order of place** | Chosen. It changes the root, so it waits for pool version 6. Proofs are checked as before |
+| Append signatures to the page's file | Not built. A torn append would need a repair of its own, and the draft would still be packed twice |
+| **Give the body a file of its own** | Chosen. Signing links it, and a signature rewrites under a kilobyte |
+
+A holding's key is its provider, the middle of its box in Z order, and its cursor. The key is the same in every page. So a run of leaves is a range of keys, and each earlier page of the hour says which of its parts have that range. The runs that a question does not open are gaps in the tree, just as in a thinned page. The root is still checked for every answer, and any failure falls back to opening the whole page.
+
+The body is synced half a megabyte at a time, as snapshots are, so a log's sync never waits behind more than that.
+
+## What each gained
+
+`BenchmarkAMinute` has 30,000 flights of 11 volumes, and ten pages. On a busy machine a first question about a circle of 1.5 km took 136 ms, where opening the whole minute took 992.
+
+MEASURED
+
+## What is left
+
+- A node has the runs' hashes only for the pages that it cut. It opens the whole of a minute that it fetched, or thinned.
+- A question still reads about a seventh of that benchmark's bytes, since a part has 64 KiB and each provider has its own.
+- Cutting a page still hashes every holding, at about 18 µs each. [Nodes take turns](turn-of-the-minute.md) at that.
