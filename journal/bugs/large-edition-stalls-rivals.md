@@ -1,4 +1,4 @@
-# A large edition of geozones stalls rivals (partly open)
+# A large edition of geozones stalls rivals
 
 **Found by.** Independent testing of 89deb96.
 
@@ -35,4 +35,4 @@ The rest now counts from when the node has applied all that was committed as the
 
 That script's second edition now gets 428, since it lifts zones and [names no edition](../naming-an-edition.md). A copy that sends `If-Match` shows the stall: 1.76 s, against 0.03 s before the import.
 
-**Test.** `restrictions.TestALargeEditionHasTimeForItsSwitch`, `restrictions.TestAnImportWaitsForANodeThatIsStillApplyingItsSwitch`, `restrictions.TestAnImportGivesUpOnASwitchThatIsNeverApplied` and `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `TestKnownIssueALargeEditionIsWrittenInOneOrderedStep` is expected to fail.
+**Test.** `restrictions.TestALargeEditionHasTimeForItsSwitch`, `restrictions.TestAnImportWaitsForANodeThatIsStillApplyingItsSwitch`, `restrictions.TestAnImportGivesUpOnASwitchThatIsNeverApplied` and `index.TestAnEditionOfFewZonesWithManyPartsEarnsARest`. `index.TestNoCommandWritesMuchOfALargeEdition` shows the later fix, which is [instalments](../instalments.md).
