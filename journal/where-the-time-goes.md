@@ -8,6 +8,64 @@ The whole peak at scale 10 needs about 60 cores for its nodes and 30 for its gen
 2. How does the wait of a typical filing, and of the slowest hundredth, divide into stages? How far is each from its limit?
 3. Are the machines computing, sending, on disk or waiting, and why are the slowest nodes slowest?
 
-## Is a nation carried?
+A nation has never been run with nodes shared out by providers' sizes. It needs 45 machines and 17 generators. Does the largest provider keep up on 14 nodes, and what sets the tail when providers are 10 to 70 ms apart?
 
-It has never been run with nodes shared out by providers' sizes, and it needs 45 machines and 17 generators. Does the largest provider keep up on 14 nodes, and does a book of 14 nodes cost more than one of three? What sets the tail when providers are 10 to 70 ms apart?
+## Method
+
+Each node had a virtual machine of 8 cores (AMD EPYC, family 26), with seven on line and polling before they halt, [as before](runs-at-size.md#why-is-an-idle-generator-late). Traffic goes through tunnels on the machines' own cores, so machines of one site are 2 ms apart. The peak had five sites 30 ms apart, and the nation eight on a line, 10 ms apart. Each column is one run on a fresh pool with a new seed, and every answer was checked. None was wrong.
+
+- **Waits** are the generator's, from the due time to the final answer.
+- **Stages** are the nodes' own, for each try of a filing or a change. They are the means of the middle tenth and of the slowest hundredth, as `airpact bench` prints them.
+- **Machines' time** is from the kernel's counters, read each second. Nearly all of the kernel's time is sending and receiving.
+- All runs but scale 1 were being profiled. From scale 6 up, and in the nation, streams carried binary notices.
+
+**The limit** of a clearance is the trips that it cannot do without. A follower's command goes to the leader, the leader's append to the seats, and their acknowledgements back to the follower: three times 15 ms. The client's own trip adds 2 ms, the credential's round 2, and a sync about 0.5. That is 49.5 ms for a change. A new flight first saves its name, which takes about 3 more, so the limit of the p99 is **52.5 ms**. A query's is 32. In the nation a central leader is up to 40 ms from a provider, and eleven of fifteen seats must answer, so the limit there is about 65 ms.
+
+**The limit of load** follows from the floors of each kind of request: 16 µs for a write at every node and 70 at its own, 65 for a query, 46 for a report and 2.5 for an event. At scale 10 that is 1.6 cores at each of 15 nodes, so these machines could carry about scale 30.
+
+## The first table
+
+The build is ba9a9695, and 00b31e18 with a gentler launch of drones for the nation. Times are in ms.
+
+| | Scale 1 | Scale 3 | Scale 6 | Scale 10 | Nation |
+|---|---|---|---|---|---|
+| Length of the run, s | 62 | 30 | 30 | 30 | 30 |
+| The latest generator's p99; over 2 is void | 0.7 | 4.6 | 0.9 | 9.9 | 3,965 |
+| **Clearance: typical** | 52.2 | 56.1 | 65.9 | 993 | 910 |
+| **Clearance: p99** | 69.8 | 79.6 | 224 | 13% failed | 18% failed |
+| The p99 over its limit | 1.3 | 1.5 | 4.3 | | |
+| Query: typical; p99 | 36; 48 | 40; 57 | 47; 205 | 435; 14% failed | 85; 5% failed |
+| **Stages: typical; slowest 1%** | | | | | |
+| Admission | 0; 0 | 0; 0 | 0; 110 | 200; 2,483 | 96; 773 |
+| The book | 2.8; 19 | 3.3; 18 | 6.8; 56 | 31; 31 | 25; 28 |
+| To the leader and back | 31; 35 | 30; 36 | 31; 41 | 234; 455 | 232; 582 |
+| Until enough seats have saved it | 16; 18 | 17; 16 | 19; 19 | 31; 13 | 21; 4 |
+| Applying | 0.3; 0.7 | 0.6; 1.3 | 1.3; 34 | 22; 19 | 44; 22 |
+| Other waits for the pool | 0; 0 | 0; 1 | 0; 5 | 0; 117 | 4; 2,522 |
+| Computing | 0.4; 0.8 | 0.4; 0.8 | 0.4; 8 | 4; 6 | 1; 2 |
+| **A node's slowest 1%: at half of the nodes; at 90%; at the last** | 61; 96; 102 | 71; 82; 86 | 161; 461; 523 | 3,158; 3,676; 3,690 | 2,827; 3,983; 4,066 |
+| **A node's machine, % of its time** | | | | | |
+| Computing | 9 | 23 | 35 | 54 | 42 |
+| Sending and receiving, in the kernel | 9 | 18 | 23 | 24 | 20 |
+| Idle, waiting for the disk | 2 | 2 | 3 | 3 | 2 |
+| Lost to its host | 0 | 0 | 0 | 0 | 1 |
+| Idle, waiting for requests or peers | 80 | 57 | 39 | 19 | 35 |
+| Some thread waited for a core | 4 | 13 | 27 | 40 | 28 |
+| Cores of the tunnel, within those | 0.3 | 0.5 | 0.7 | 0.7 | 0.6 |
+| A node sends; writes to disk, MB a second | 9; 7 | 37; 22 | 39; 37 | 56; 45 | 18; 50 |
+| Cores of a mean node; its least | 0.8; 0.16 | 1.9; 0.5 | 2.9; 1.0 | 4.2; 1.6 | 2.7 or more |
+| The largest node, MB | 537 | 858 | 1,784 | 2,622 | 3,227 |
+
+The nation's cores are too low, since its busiest nodes missed some readings.
+
+## Why the last were last
+
+**Up to scale 3 the tail is a wait for the provider's own book.** Machines are idle, and the pool's stages are within 7 ms of their limit. The slowest hundredth waits for three rounds of the book in a row, so the cure is in how nodes coordinate: [a hold beside the draft](rounds-in-series.md#a-hold-beside-the-draft).
+
+**At scale 6 the last two nodes were on slower machines.** Every node applies the same entries, and those two took 7.3 s of processor for that where seven others took 3.1 to 5.8. Both belonged to one provider, so its clients had nowhere to go. At the other nodes the tail comes in bursts of a second, in which filings and queries wait for admission and for applying, although the machine is two fifths idle on average.
+
+**At scale 10 no node is last.** All queue for admission at 4.2 cores, with a fifth of the machine idle. The profile at scale 6 is flat: serving 34%, preparing 13%, agreement and its messages 12%, applying 9%, and the collector and allocation 12%.
+
+**In the nation the large providers were last, by waiting for the leader.** Providers with 2% of the traffic had a typical filing of 60 to 110 ms at their nodes, and the largest had 2,000. The leader's lock was held for about three fifths of the time, and nearly a third of that was for checking signatures, which it does only once the log has held many batches that apply nothing. At every node, history took 7 to 9% of the profile, the collector 12 to 14%, and snapshots 4 to 5%. The run began at the turn of a minute, just after 100,000 drones had been launched, and its median had fallen to 115 ms by its end.
+
+A first try at the nation never began. Each generator launched its drones 500 at a time, and the smallest provider, on one machine that lost 7% of its time, left a filing unanswered for 10 s. Each now launches in proportion to its fleet.
