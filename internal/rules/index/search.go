@@ -24,6 +24,7 @@ type searcher struct {
 	found     []candidate
 	obstacles []obstacle
 	seen      []shownVolume
+	order     []int32
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 
@@ -49,13 +50,6 @@ func (b *bounds) meets(c *bounds) bool {
 		(int64(c.ceilingM)-int64(b.floorM)-1)|(int64(b.ceilingM)-int64(c.floorM)-1) >= 0
 }
 
-func (b *bounds) include(c *bounds) {
-	b.start, b.end = min(b.start, c.start), max(b.end, c.end)
-	b.west, b.east = min(b.west, c.west), max(b.east, c.east)
-	b.south, b.north = min(b.south, c.south), max(b.north, c.north)
-	b.floorM, b.ceilingM = min(b.floorM, c.floorM), max(b.ceilingM, c.ceilingM)
-}
-
 // setBand stores a band whose steps are 2^-unitBits local units.
 func (it *item) setBand(band geo.Band, unitBits uint) {
 	fit := func(x int64) int16 { return int16(max(math.MinInt16, min(x>>(unitBits+bandBits), math.MaxInt16-1))) }
@@ -83,35 +77,52 @@ func lifeBits(life int) int {
 
 func (it *item) life() int { return min(lives-1, max(0, bits.Len32(it.end-it.start)-6)/3) }
 
-// key orders the items of a cell. No two have the same.
-type key struct{ order, id uint64 }
-
-func (k key) less(l key) bool { return k.order < l.order || (k.order == l.order && k.id < l.id) }
-
-// period is the top of key.order: the class, and the start to a quarter of its life.
-func period(life int, start uint32) uint64 {
-	return uint64(life)<<60 | uint64(start>>periodBits(life))<<32
-}
-
+// A period is a quarter of the longest life in a class. A search pays for the items that start in some periods.
 func periodBits(life int) int { return 6 + 3*life }
 
-// keysDuring returns the range of key.order that holds every item of a class at b's time.
-func keysDuring(life int, b *bounds) (low, high uint64) {
-	return period(life, saturate(int64(b.start)-1<<lifeBits(life))), period(life, b.end) | periodMask
+// periodsDuring returns the first and the last period in which an item of a class may start, if it lives at b's time.
+func periodsDuring(life int, b *bounds) (first, last uint32) {
+	return saturate(int64(b.start)-1<<lifeBits(life)) >> periodBits(life), b.end >> periodBits(life)
 }
 
-// periodMask covers the rest of key.order: the place, in Z order, then the floor.
-const periodMask = 1<<32 - 1
+// epoch is a class, and under it eight periods in a row. A page's items all start in one.
+type epoch uint32
+
+const epochPeriodBits, epochLifeShift = 3, 28
+
+func epochOf(life int, period uint32) epoch {
+	return epoch(life)<<epochLifeShift | epoch(period>>epochPeriodBits)
+}
+
+func (e epoch) life() int { return int(e >> epochLifeShift) }
+
+func (e epoch) firstPeriod() uint32 { return uint32(e) % (1 << epochLifeShift) << epochPeriodBits }
+
+func (it *item) epoch() epoch {
+	life := it.life()
+	return epochOf(life, it.start>>periodBits(life))
+}
+
+// key orders the items of an epoch in a cell: by place, in Z order, and then by floor. No two have the same.
+type key struct {
+	place  uint32
+	handle Handle
+	volume uint16
+}
+
+func (k key) compare(l key) int {
+	if a, b := uint64(k.place)<<32|uint64(k.handle), uint64(l.place)<<32|uint64(l.handle); a != b {
+		return cmp.Compare(a, b)
+	}
+	return int(k.volume) - int(l.volume)
+}
 
 func (it *item) key() key {
-	spread := func(local uint16) uint64 {
-		x := uint64(local >> (cellBits - 8))
+	spread := func(local uint16) uint32 {
+		x := uint32(local >> (cellBits - 8))
 		x = (x | x<<4) & 0x0f0f
 		x = (x | x<<2) & 0x3333
 		return (x | x<<1) & 0x5555
 	}
-	return key{
-		period(it.life(), it.start) | spread(it.west)<<17 | spread(it.south)<<16 | uint64(uint16(it.floorM)),
-		uint64(it.handle)<<16 | uint64(it.volume),
-	}
+	return key{spread(it.west)<<17 | spread(it.south)<<16 | uint32(uint16(it.floorM)), it.handle, it.volume}
 }

@@ -13,17 +13,14 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A loaded page has loadedItems in room for loadedRoom, as after many changes. Full pages would all move in the first minute.
-const loadedItems, loadedRoom = 20, 3 * stockStep
+// A loaded page has at most loadedItems, and room for a few more, as after many changes. Full pages would all move in the first minute.
+const loadedItems, loadedSpare = 48, 2
 
 // Load fills an empty index. The handle of values[n] is n+1.
 func (x *Index[T]) Load(values []T, planOf func(T) *geo.Plan) {
 	slots := make([]slot[T], len(values))
 	for n, value := range values {
-		slots[n].value = value
-		if x.PlanOf == nil {
-			slots[n].plan = planOf(value)
-		}
+		slots[n] = x.slotFor(planOf(value), value)
 	}
 	x.slots.Store(&slots)
 	x.used = Handle(len(values))
@@ -106,6 +103,7 @@ func (gs *grids) load(shares []heaps) {
 // load fills an empty cell. Its pages share one block, from which the stock may later take any.
 func (c *cell) load(parts [][]item) {
 	type keyed struct {
+		epoch epoch
 		key
 		item *item
 	}
@@ -116,26 +114,34 @@ func (c *cell) load(parts [][]item) {
 	sorted := make([]keyed, 0, count)
 	for _, part := range parts {
 		for i := range part {
-			sorted = append(sorted, keyed{part[i].key(), &part[i]})
+			sorted = append(sorted, keyed{part[i].epoch(), part[i].key(), &part[i]})
 			c.lives |= 1 << part[i].life()
 		}
 	}
 	slices.SortFunc(sorted, func(a, b keyed) int {
-		if a.order != b.order {
-			return cmp.Compare(a.order, b.order)
+		if a.epoch != b.epoch {
+			return cmp.Compare(a.epoch, b.epoch)
 		}
-		return cmp.Compare(a.id, b.id)
+		return a.compare(b.key)
 	})
-	pages := (count + loadedItems - 1) / loadedItems
-	c.pages, c.lows = make([]page, pages), make([]key, pages)
-	block := make([]item, count+(pages-1)*(loadedRoom-loadedItems))
-	for n := range pages {
-		some := sorted[n*loadedItems : min((n+1)*loadedItems, count)]
-		room := block[n*loadedRoom : n*loadedRoom : min((n+1)*loadedRoom, len(block))]
-		for _, k := range some {
-			room = append(room, *k.item)
+	var shares [][]keyed
+	words := 0
+	wordsFor := func(some []keyed) int { return sizeFor(len(some)+min(len(some)-1, loadedSpare)) * itemWords }
+	for len(sorted) > 0 {
+		n := 1
+		for n < min(len(sorted), loadedItems) && sorted[n].epoch == sorted[0].epoch {
+			n++
 		}
-		c.lows[n] = some[0].key
-		c.pages[n].fill(room)
+		shares, words, sorted = append(shares, sorted[:n]), words+wordsFor(sorted[:n]), sorted[n:]
+	}
+	c.baseM = baseFor(shares[0][0].item)
+	c.epochs, c.pages, c.lows = make([]epoch, len(shares)), make([]page, len(shares)), make([]key, len(shares))
+	block := make([]tag, words)
+	for n, some := range shares {
+		c.epochs[n], c.lows[n], c.pages[n] = some[0].epoch, some[0].key, newPage(block[:wordsFor(some)])
+		block = block[wordsFor(some):]
+		for _, k := range some {
+			c.pages[n].add(k.item, c.tagOf(k.item, k.epoch))
+		}
 	}
 }

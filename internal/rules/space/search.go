@@ -1,15 +1,17 @@
 package space
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
+	"github.com/airpact/airpact/internal/base/prefetch"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A search waits for memory far longer than it computes: a cell, its keys, a page
-// and its items are four cache misses in a row. So it goes in stages, each of which
-// gathers a batch and reads it ahead in a tight loop, where the misses overlap.
+// A search waits for memory far longer than it computes: a cell, its epochs, a page, its tags
+// and an item are five cache misses in a row. So it goes in stages, each of which
+// asks ahead for what the next will read of a whole batch, so that the misses overlap.
 const (
 	batch = 32
 	// runVolumes is the most neighbouring volumes that are searched for together.
@@ -18,8 +20,8 @@ const (
 	runUs = 1 << (tickBits + 9)
 	// wideCells is the size from which a volume's outline is tried against each cell.
 	wideCells = 4
-	// gatherItems is about the most candidates that are gathered under one hold of the cells.
-	gatherItems = 1 << 14
+	// gatherPages is about the most that are looked at under one hold of the cells.
+	gatherPages = 1 << 8
 )
 
 // search is the state of one search.
@@ -29,12 +31,12 @@ type search struct {
 	stacked bool
 	meter   *geo.Meter
 	stopped bool
-	// gathered counts the candidates since no cell was last held.
-	gathered int
 
-	probes []probe
-	leaves []leaf
-	hits   []hit
+	probes    []probe
+	visits    []visit
+	leaves    []leaf
+	sightings []sighting
+	hits      []hit
 
 	// members are the volumes of the run that starts at memberOf, placed in the cell memberIn.
 	members  []member
@@ -70,10 +72,24 @@ type probe struct {
 	at   square
 }
 
-// leaf is a page that a probe must read.
+// visit is a stretch of pages for a probe.
+type visit struct {
+	probe  *probe
+	pages  []page
+	epochs []epoch
+}
+
+// leaf is a page whose tags a probe must read.
 type leaf struct {
 	probe *probe
 	page  *page
+	limit tag
+}
+
+// sighting is an item whose tag a probe has met.
+type sighting struct {
+	probe *probe
+	item  *item
 }
 
 // hit is a stored volume that may meet volume i of the plan.
@@ -115,6 +131,7 @@ func (s *search) add(p probe, to receiver) {
 		!s.plan.MayReach(p.from, p.grid.reach(p.at)) {
 		return
 	}
+	prefetch.Of(p.cell)
 	s.probes = append(s.probes, p)
 	if len(s.probes) == batch {
 		s.openCells(to)
@@ -124,7 +141,7 @@ func (s *search) add(p probe, to receiver) {
 func (s *search) openCells(to receiver) {
 	for rest := s.probes; len(rest) > 0 && !s.stopped; {
 		rest = rest[s.openSome(rest, to):]
-		s.stopped, s.gathered = s.stopped || !to(nil) || s.meter.Over(), 0
+		s.stopped = s.stopped || !to(nil) || s.meter.Over()
 	}
 	s.probes = s.probes[:0]
 }
@@ -137,6 +154,7 @@ func (s *search) openSome(probes []probe, to receiver) (made int) {
 	for k := range probes {
 		if c := probes[k].cell; !slices.Contains(held[:n], c) {
 			c.mu.RLock()
+			c.prefetch()
 			held[n] = c
 			n++
 		}
@@ -146,49 +164,85 @@ func (s *search) openSome(probes []probe, to receiver) (made int) {
 			c.mu.RUnlock()
 		}
 	}()
-	readKeys(held[:n])
-	for ; made < len(probes) && !s.stopped && s.gathered < gatherItems; made++ {
-		p, pages := &probes[made], 0
-		p.cell.during(&p.bounds, func(pg *page) bool {
-			pages++
-			s.stopped = !p.payFor(pg, pages, s.meter)
-			s.leaves = append(s.leaves, leaf{p, pg})
-			if len(s.leaves) == 2*batch {
-				s.openPages(to)
-			}
-			return !s.stopped
-		})
+	for pages := 0; made < len(probes) && pages < gatherPages; made++ {
+		var room [lives]stretch
+		p := &probes[made]
+		for _, some := range p.cell.during(room[:0], &p.bounds) {
+			s.visits = append(s.visits, visit{p, p.cell.pages[some.from:some.to], p.cell.epochs[some.from:some.to]})
+			prefetch.All(p.cell.pages[some.from:min(some.to, some.from+batch)])
+			pages += some.to - some.from
+		}
 	}
 	s.openPages(to)
+	s.visits = s.visits[:0]
 	return made
 }
 
+// openPages makes the visits. Those of one probe are together.
 func (s *search) openPages(to receiver) {
-	var pages [2 * batch]*page
-	for k, l := range s.leaves {
-		pages[k] = l.page
-	}
-	readPages(pages[:len(s.leaves)])
-	met := s.leaves[:0]
-	for _, l := range s.leaves {
-		if l.probe.meets(&l.page.bounds) {
-			pages[len(met)], met = l.page, append(met, l)
+	kept := 0
+	for k := 0; k < len(s.visits) && !s.stopped; k++ {
+		v := &s.visits[k]
+		p := v.probe
+		place, e := p.cell.limitOf(&p.bounds), v.epochs[0]
+		limit := place | e.sides(p.end, p.start)
+		for n := 0; n < len(v.pages) && !s.stopped; n++ {
+			if v.epochs[n] != e {
+				e = v.epochs[n]
+				limit = place | e.sides(p.end, p.start)
+			}
+			pg := &v.pages[n]
+			if kept += int(pg.count); pg.cover.within(limit) {
+				prefetch.All(pg.tags())
+				if s.leaves = append(s.leaves, leaf{p, pg, limit}); len(s.leaves) == batch {
+					s.scanTags(to)
+				}
+			}
+		}
+		if k+1 == len(s.visits) || s.visits[k+1].probe != p {
+			s.stopped, kept = s.stopped || !p.payFor(kept, s.meter), 0
 		}
 	}
-	readItems(pages[:len(met)])
-	for k := 0; k < len(met) && !s.stopped; k++ {
-		s.scan(met[k].probe, met[k].page.items)
-		if len(s.hits) >= batch || len(s.hits) > 0 && (k == len(met)-1 || s.stopped) {
-			s.stopped, s.hits = s.stopped || !to(s.hits), s.hits[:0]
-		}
-	}
-	s.leaves = s.leaves[:0]
+	s.scanTags(to)
 }
 
-func (s *search) scan(p *probe, items []item) {
-	near, known := 0, len(s.hits)
-	for k := range items {
-		it := &items[k]
+// scanTags reads the leaves, and hands over their hits.
+func (s *search) scanTags(to receiver) {
+	leaves, sightings := s.leaves, s.sightings[:0]
+	if s.leaves = leaves[:0]; s.stopped {
+		return
+	}
+	for _, l := range leaves {
+		for met := meeting(l.page.tags(), l.limit); met != 0; met &= met - 1 {
+			it := &l.page.items()[bits.TrailingZeros64(met)]
+			prefetch.Of(it)
+			sightings = append(sightings, sighting{l.probe, it})
+		}
+	}
+	s.sightings = sightings
+	s.scanItems(sightings)
+	if len(s.hits) > 0 {
+		s.stopped, s.hits = s.stopped || !to(s.hits), s.hits[:0]
+	}
+}
+
+// meeting returns a bit for each of a page's tags that is within a limit.
+//
+//go:noinline
+func meeting(tags []tag, limit tag) (met uint64) {
+	for k := len(tags) - 1; k >= 0; k-- {
+		met += met
+		if tags[k].within(limit) {
+			met++
+		}
+	}
+	return met
+}
+
+func (s *search) scanItems(sightings []sighting) {
+	near := 0
+	for _, seen := range sightings {
+		p, it := seen.probe, seen.item
 		if !p.meets(&it.bounds) {
 			continue
 		}
@@ -203,8 +257,7 @@ func (s *search) scan(p *probe, items []item) {
 			}
 		}
 	}
-	s.gathered += len(s.hits) - known
-	s.stopped = !s.meter.Spend(nearWork*near + candidateWork*(len(s.hits)-known))
+	s.stopped = !s.meter.Spend(nearWork*near + candidateWork*len(s.hits))
 }
 
 // membersIn places each volume of a run in the probe's cell. That is put off until an item needs it,

@@ -1,17 +1,13 @@
 package space
 
-import (
-	"math/bits"
-
-	"github.com/airpact/airpact/internal/rules/geo"
-)
+import "github.com/airpact/airpact/internal/rules/geo"
 
 // The index's pages depend on the order of past changes, so a replicated rule cannot
 // count them. A search under a replicated meter instead pays for things that depend
 // only on which plans the index holds, and that bound its real work between them:
 //
 //   - each run of volumes, and each square of the finest grid that it reaches;
-//   - each item that is kept in a cell that a run reaches, under a key for the run's time;
+//   - each item that is kept in a cell that a run reaches, and starts in a period for the run's time;
 //   - each item that meets a run's bounds;
 //   - each candidate.
 //
@@ -24,7 +20,7 @@ const (
 	nearWork            = 12
 	candidateWork       = 100
 	// freeItems is how many of a cell's items cost a run nothing, so that few need counting.
-	freeItems = 4 * pageItems
+	freeItems = 128
 
 	// VolumeWork is the most that one more volume in the index adds to a run that it does not meet.
 	VolumeWork = keptWork + nearWork
@@ -38,39 +34,32 @@ func (r *run) work() int {
 	return runWork + int(squareWork*min(squares, metroSquares)+lookUpWork*max(0, squares-metroSquares))
 }
 
-// payFor pays for the items that are kept where p looks, as it comes to the nth page
-// there, and reports whether m may go on. Counting them exactly is a third of a search
-// at a hub, so a meter that allows it pays for whole pages.
-func (p *probe) payFor(pg *page, n int, m *geo.Meter) bool {
-	const freePages = freeItems / pageItems
-	switch {
-	case n <= freePages || m == nil:
-	case m.Generous() || !m.Replicated():
-		m.Spend(keptWork * len(pg.items))
-	case n == freePages+1:
-		p.cell.population(&p.bounds, m)
+// payFor pays for the items that are kept where p looks, which are on pages that hold so many in all. It reports
+// whether m may go on. Counting them exactly reads pages that the search may pass over, so a meter that allows it pays for all.
+func (p *probe) payFor(onPages int, m *geo.Meter) bool {
+	if onPages > freeItems && m.Replicated() && !m.Generous() {
+		onPages = p.cell.population(&p.bounds)
 	}
-	return !m.Over()
+	return m.Spend(keptWork * max(0, onPages-freeItems))
 }
 
-// population pays for the items whose keys allow the time of b.
-func (c *cell) population(b *bounds, m *geo.Meter) {
-	n := -freeItems
-	for left := c.lives; left != 0; left &= left - 1 {
-		low, high := keysDuring(bits.TrailingZeros8(left), b)
-		first, last := c.find(key{order: low}), c.find(key{high, 1<<64 - 1})
-		for at := first; at <= last; at++ {
-			items := c.pages[at].items
-			if at > first && at < last {
-				n += len(items)
+// population counts the items whose periods allow the time of b.
+func (c *cell) population(b *bounds) (count int) {
+	var room [lives]stretch
+	for _, pages := range c.during(room[:0], b) {
+		first, last := periodsDuring(c.epochs[pages.from].life(), b)
+		for n := pages.from; n < pages.to; n++ {
+			e, tags := c.epochs[n], c.pages[n].tags()
+			if e != c.epochs[pages.from] && e != c.epochs[pages.to-1] {
+				count += len(tags)
 				continue
 			}
-			for k := range items {
-				if order := period(items[k].life(), items[k].start); order >= low && order <= high {
-					n++
+			for _, t := range tags {
+				if t.period(e)-first <= last-first {
+					count++
 				}
 			}
 		}
 	}
-	m.Spend(keptWork * max(0, n))
+	return count
 }

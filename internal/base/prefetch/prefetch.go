@@ -1,0 +1,20 @@
+// Package prefetch asks the processor for memory that is about to be read, and does not wait for it.
+//
+// A search of a large index waits for memory far longer than it computes. A plain read holds up all that follows it,
+// so few of those overlap. A request changes nothing that a program can see, and any address will do.
+package prefetch
+
+import "unsafe"
+
+const lineBytes = 64
+
+// Of asks for a value. p may be nil, and another goroutine may be writing to it.
+func Of[T any](p *T) { At(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+
+// All asks for the elements of a slice, which should be short.
+func All[T any](s []T) {
+	At(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(s[0]))
+}
+
+// At asks for so many bytes from an address.
+func At(address, bytes uintptr) { lines(address&^(lineBytes-1), address+bytes) }
