@@ -40,12 +40,15 @@ type OperatorSettings struct {
 	Limits Limits `json:"limits"`
 	// Suspended stops it from filing, changing and activating flights on the ground.
 	Suspended bool `json:"suspended"`
+	// PadGroups are the groups of the provider's pads that it may use. If this is nil, they stay as they are.
+	PadGroups []int `json:"pad_groups,omitempty"`
 }
 
 // OperatorChange has those of an operator's settings that are to change.
 type OperatorChange struct {
 	Limits    LimitsChange `json:"limits"`
 	Suspended *bool        `json:"suspended,omitzero"`
+	PadGroups *[]int       `json:"pad_groups,omitzero"`
 }
 
 // LimitsChange is Limits in which nil leaves a limit as it is.
@@ -74,6 +77,7 @@ type Operator struct {
 	Limits    Limits `json:"limits"`
 	Chosen    Limits `json:"chosen"`
 	Suspended bool   `json:"suspended"`
+	PadGroups []int  `json:"pad_groups,omitempty"`
 	Usage     Usage  `json:"usage"`
 }
 
@@ -113,7 +117,8 @@ func (c *Client) SetOperator(ctx context.Context, name string, settings Operator
 	body := struct {
 		Limits    limits `json:"limits"`
 		Suspended bool   `json:"suspended"`
-	}{limits{settings.Limits, settings.Limits.StoredMiB, settings.Limits.FiledMiBPerDay}, settings.Suspended}
+		PadGroups []int  `json:"pad_groups,omitzero"`
+	}{limits{settings.Limits, settings.Limits.StoredMiB, settings.Limits.FiledMiBPerDay}, settings.Suspended, settings.PadGroups}
 	return call[Operator](ctx, c, Request{Method: http.MethodPut, Path: operatorPath(name), Body: &body})
 }
 

@@ -1,7 +1,5 @@
 # No rival grounds a provider within the rules
 
-> Not in force. This was built in 0e65078e, which was [set aside](work-set-aside.md), and is yet to be carried over.
-
 ## The problem
 
 These were tried on a local pool of five providers with default settings, before and after the change.

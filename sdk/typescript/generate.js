@@ -11,6 +11,7 @@ const api = JSON.stringify(parse(readFileSync("../../internal/serve/api/openapi.
 const wanted = [
   "Area", "Change", "Conformance", "Declaration", "Flight", "FlightNews",
   "Mission", "Notice", "Obstacles", "PassReport", "Plan", "Position", "QueryResult", "Report", "ReportResult",
+  "OutrankingList", "PadList", "PadRequest",
   "GroundStop", "GroundStopList", "GroundStopRequest", "Shift", "ShiftRequest", "WebhookList", "WebhookMessage", "WebhookRequest",
 ];
 const { openapi, info, components } = JSON.parse(api);

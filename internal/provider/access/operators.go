@@ -16,10 +16,14 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // operatorPrefix and an operator's name hold its operatorRecord, as JSON.
 const operatorPrefix = "o1"
+
+// maxPadGroups is the most that one operator is in.
+const maxPadGroups = 64
 
 // The operators of the built-in credentials, which have no limits unless they are given some.
 const builtInOperator, builtInEmergency, builtInProvider = "@operator", "@emergency", "@provider"
@@ -49,7 +53,7 @@ func (g *Gate) LocalOperator(name string) (client.Operator, error) {
 	forFleet := func(mib int) int {
 		return int(min(max(int64(mib), int64(mib)*int64(set.Limits.Flights)/int64(DefaultLimits.Flights)), client.MaxLimit))
 	}
-	return client.Operator{Name: name, Suspended: set.Suspended, Chosen: set.Limits, Limits: client.Limits{
+	return client.Operator{Name: name, Suspended: set.Suspended, PadGroups: set.PadGroups, Chosen: set.Limits, Limits: client.Limits{
 		HeldKm2Hours:      cmp.Or(set.Limits.HeldKm2Hours, usual.HeldKm2Hours),
 		VolumeKm2:         cmp.Or(set.Limits.VolumeKm2, usual.VolumeKm2),
 		Flights:           cmp.Or(set.Limits.Flights, usual.Flights),
@@ -88,6 +92,9 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
 		return nil, fail.Invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
+	if err := g.checkPadGroups(change.PadGroups); err != nil {
+		return nil, err
+	}
 	key := operatorPrefix + name
 	_, err := g.logs.WriteRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
 		var was operatorRecord
@@ -120,6 +127,17 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 		return nil, fail.AfterProposal(err)
 	}
 	return &described[0], nil
+}
+
+func (g *Gate) checkPadGroups(groups *[]int) error {
+	switch {
+	case groups == nil:
+	case g.index.PoolVersion() < 6: // A sibling of an earlier release would drop them at the next change.
+		return fail.BeforeGate("pad_groups", 6)
+	case len(*groups) > maxPadGroups, slices.ContainsFunc(*groups, func(n int) bool { return n < 1 || n > index.MaxPadGroup }):
+		return fail.Invalid("pad_groups", "must be up to %d numbers from 1 to %d", maxPadGroups, index.MaxPadGroup)
+	}
+	return nil
 }
 
 // Operator returns an operator's limits and usage, to its provider or to itself.

@@ -144,6 +144,8 @@ func (t *try) describeKept(m *member) client.KeptFlight {
 		if record, _ := t.records.Any(v.Conflicts[0].ID); record != nil && record.Operator == cmp.Or(m.Operator, t.caller.Operator) { // The answer can do without it.
 			kept.Behind = record.Flight
 		}
+	case len(v.ClosedPads) > 0:
+		kept.Error.Code = client.CodePadClosed
 	case len(v.ClosedRegions) > 0:
 		kept.Error.Code = "region_closed"
 	case v.WindowFull:

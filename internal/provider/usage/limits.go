@@ -65,6 +65,9 @@ func (m *Meter) CheckFiling(ctx context.Context, c access.Caller, id index.ID, p
 
 // weighFiling returns what a filing counts for, or refuses it by what its operator holds already.
 func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) (asked share, err error) {
+	if err := m.refuseOthersPads(ctx, c, id, priority, plans); err != nil {
+		return asked, err
+	}
 	if err := m.RefuseSuspended(ctx, c, id); err != nil || c.Limits == (client.Limits{}) {
 		return asked, err
 	}

@@ -72,7 +72,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){}, backups: map[string][]byte{},
 	}
 	if config.Binary == "" {
-		c.pool, err = pool.Create(config.Pool)
+		c.pool, err = pool.Create(withFarPolygon(config.Pool))
 	} else {
 		c.pool, err = pool.CreateBy(ctx, config.Binary, config.Pool)
 	}

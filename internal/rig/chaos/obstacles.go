@@ -24,7 +24,7 @@ const (
 	closureAhead = 29 * 24 * time.Hour
 )
 
-// obstacle is a restriction, a hazard, a region's closure or a standard intent. The
+// obstacle is a restriction, a hazard, a region's closure, a pad or a standard intent. The
 // checker does not follow these, so each kind is raised and lifted in a sequence of its own,
 // outside the history. Between the two verdicts every answer is known.
 type obstacle struct {
@@ -32,7 +32,7 @@ type obstacle struct {
 	raise, lift func(context.Context) error
 	// barred is a volume that only this obstacle blocks.
 	barred client.Volume
-	// region is set for a closure, which no query shows and which flags nothing.
+	// region is set for a closure or a pad, which no query shows and which flags nothing.
 	region string
 	// id is set for an intent, which is a reservation among others and flags nothing.
 	id string
@@ -48,7 +48,11 @@ type wrongAnswer struct{ error }
 func (s *street) obstruct(ctx context.Context, stop <-chan struct{}, j *journal) {
 	var lanes sync.WaitGroup
 	defer lanes.Wait()
-	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure, s.intent, s.groundedIntent, s.strayIntent} {
+	draws := []func(int) obstacle{s.restriction, s.hazard, s.closure, s.intent, s.groundedIntent, s.strayIntent}
+	if s.guardsAgainstRivals() {
+		draws = append(draws, s.pads())
+	}
+	for _, draw := range draws {
 		lanes.Go(func() {
 			for n := 0; ; n++ {
 				select {
@@ -132,10 +136,14 @@ func (s *street) closure(round int) obstacle {
 			return err
 		}
 	}
-	return obstacle{
+	o := obstacle{
 		kind: "closure", barred: barred, region: p.ID,
-		raise: set(client.Closure{Start: barred.Start, End: barred.End, BelowPriority: 1}), lift: set(),
+		raise: set(client.Closure{Start: barred.Start, End: barred.End, BelowPriority: 1 + round%2*100}), lift: set(),
 	}
+	if s.guardsAgainstRivals() {
+		o.filings = []view{s.passesEmergency(barred)}
+	}
+	return o
 }
 
 func planOf(v client.Volume) client.FlightRequest {

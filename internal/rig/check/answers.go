@@ -13,6 +13,8 @@ func (w *worker) judgeAnswer(s *state, c *call) {
 	}
 	f, got := s.flight, c.Got
 	if c.Verb == verbPut {
+		w.judgeOutranking(s, c)
+		w.judgePads(s, c)
 		_, delay, granted := c.Ask.granted(got)
 		switch {
 		case !granted || max(got.Delay-delay, delay-got.Delay) > 1:

@@ -152,7 +152,10 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 	if f != nil && o.Code == "leaves_drone" && len(f.reports) > 0 || o.Code == "undone" && f.mayBeUndone(c.Done) {
 		return
 	}
-	if f != nil && len(o.Conflicts) == 0 && (len(o.Missed) == 0 || !f.raw) && (!o.ClosedRegions || !w.Obstructed && !w.options.Shared) {
+	w.judgeClosedPads(c, what)
+	byTerms := o.ClosedRegions && (w.Obstructed || w.options.Shared)
+	isBlocked := len(o.Conflicts) > 0 || byTerms || o.ClosedPads != nil
+	if lacksKey := f != nil && f.raw && len(o.Missed) > 0; f != nil && !isBlocked && !lacksKey {
 		w.broke(TrueRefusal, "nothing blocks %v", what)
 		return
 	}
@@ -245,7 +248,7 @@ func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, dur
 	clearAt := w.firstClear(f, p, c.Ask.Priority, least, granted, during)
 	switch {
 	case clearAt >= granted:
-	case w.mayBeObstructed(p):
+	case w.mayBeObstructed(p), c.Ask.Priority == 0 && w.padsInTheWay(p, c) != nil:
 		w.tally(func(r *Report) { r.UnjudgedWindows++ })
 	case w.firstClear(f, p, c.Ask.Priority, least, granted, span{during.from, forever}) >= granted:
 		w.broke(FirstCome, "a later request got the slot at %d µs that was clear for %v of %v", clearAt, c, f.later(c.Done))

@@ -21,6 +21,10 @@ func newCopier(from, to *records, widen int64) *copier {
 	}
 	to.Callers, to.Audiences = append(to.Callers, from.Callers...), append(to.Audiences, from.Audiences...)
 	to.Obstructed, to.Declared = to.Obstructed || from.Obstructed, to.Declared || from.Declared
+	for _, pad := range from.Pads {
+		pad.Sent, pad.Done = pad.Sent-widen, pad.Done+widen
+		to.Pads = append(to.Pads, pad)
+	}
 	for _, w := range from.Watches {
 		widened := *w
 		widened.Sent, widened.Done = w.Sent-widen, w.Done+widen

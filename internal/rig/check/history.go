@@ -27,6 +27,7 @@ type records struct {
 	Reports  []*report
 	Missions []*mission
 	Stays    []stay
+	Pads     []padWrite
 	// RefusedPasses are the reports with a pass that got 401.
 	RefusedPasses []refusedPass
 	// Obstructed says that the run made obstacles that the checker does not
@@ -154,6 +155,7 @@ type obstacles struct {
 	Code              string
 	Conflicts, Missed []uint32 // sightings
 	ClosedRegions     bool
+	ClosedPads        []string
 	Alternative       int  // what a dry run would be granted
 	Partial           bool // one page of several
 }

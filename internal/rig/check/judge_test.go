@@ -392,7 +392,7 @@ func reload(t *testing.T, save func(*bytes.Buffer) error) *History {
 }
 
 func TestPlantedFaults(t *testing.T) {
-	for _, fault := range slices.Concat(faults, skyFaults, silenceFaults, tierFaults, choiceFaults, keptFaults, shiftFaults, doubtFaults, jumpFaults, trailFaults, padFaults, detourFaults, missionFaults, undoneFaults) {
+	for _, fault := range slices.Concat(faults, skyFaults, silenceFaults, tierFaults, choiceFaults, keptFaults, shiftFaults, doubtFaults, jumpFaults, trailFaults, padFaults, registeredPadFaults, detourFaults, missionFaults, undoneFaults) {
 		t.Run(fault.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				judged := func(planted bool) *Report {

@@ -144,6 +144,10 @@ func (r *Recorder) parseObstacles(answer gjson.Result) *obstacles {
 			o.Missed, _ = r.parseSightings(value.Raw, nil)
 		case "alternative":
 			o.Alternative = int(value.Int())
+		case "closed_pads":
+			for _, id := range value.Array() {
+				o.ClosedPads = append(o.ClosedPads, text(id))
+			}
 		case "closed_regions":
 			o.ClosedRegions = len(value.Array()) > 0
 		case "next":

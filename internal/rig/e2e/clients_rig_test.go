@@ -5,6 +5,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,6 +57,8 @@ type dispatcher struct {
 	nodes []*pool.Node
 	urls  []string
 	token string
+	// providersToken is for the scenarios that act as the provider.
+	providersToken string
 	// colleague is the same operator with no proxy, and emergency may outrank it.
 	colleague, emergency *client.Client
 	mischief             atomic.Pointer[mischief]
@@ -244,6 +247,8 @@ func (g *goDriver) run(ctx context.Context, o order) (any, error) {
 			return g.CheckShift(ctx, body)
 		}
 		return g.Shift(ctx, o.ID, body)
+	case client.PadRequest:
+		return g.PutPad(ctx, o.ID, body)
 	case client.GroundStop:
 		return g.PutGroundStop(ctx, o.ID, body)
 	case *client.Circle:
@@ -259,6 +264,14 @@ func (g *goDriver) run(ctx context.Context, o order) (any, error) {
 	switch o.Do {
 	case "flights":
 		return g.list(ctx, client.FlightFilter{})
+	case "deletePad":
+		return nil, g.DeletePad(ctx, o.ID)
+	case "pads":
+		list, err := g.Pads(ctx)
+		return cmp.Or(list, new(client.PadList)).Pads, err
+	case "outrankings":
+		list, err := g.Outrankings(ctx)
+		return cmp.Or(list, new(client.OutrankingList)).Outrankings, err
 	case "liftGroundStop":
 		return nil, g.LiftGroundStop(ctx, o.ID)
 	case "groundStops":

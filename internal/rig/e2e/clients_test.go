@@ -35,6 +35,7 @@ var clientScenarios = []struct {
 	{"nginx repeats a write", (*dispatcher).isRepeatedByNginx},
 	{"nginx repeats a write at a node that is unavailable", (*dispatcher).meetsA503BehindNginx},
 	{"reports in bulk", (*dispatcher).reportsInBulk},
+	{"a provider's pads", (*dispatcher).registersAPad},
 	{"a weather hold", (*dispatcher).shiftsFlights},
 	{"reports with passes", (*dispatcher).reportsWithPasses},
 	{"pages", (*dispatcher).readsPages},
@@ -61,7 +62,7 @@ func TestClients(t *testing.T) {
 				issued, err := direct.WithToken(home.Credentials.Provider).IssueCredential(patient(t), client.CredentialRequest{Operator: fmt.Sprint("dispatcher-", count)})
 				require.NoError(t, err)
 				d := &dispatcher{
-					T: t, language: l, nodes: p.NodesOf(home.ID), token: issued.Token, first: 10 * count,
+					T: t, language: l, nodes: p.NodesOf(home.ID), token: issued.Token, first: 10 * count, providersToken: home.Credentials.Provider,
 					colleague: direct.WithToken(issued.Token), emergency: direct.WithToken(home.Credentials.Emergency),
 				}
 				t.Cleanup(d.revive)

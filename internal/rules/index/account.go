@@ -28,6 +28,9 @@ type account struct {
 	spent spent
 	keys  pastKeys
 	brand Brand
+	// outrankings and lingering are replaced, and never changed in place. See state.lingering.
+	outrankings []Outranking
+	lingering   []ID
 
 	// Derived from its entries.
 	usage      Usage

@@ -67,6 +67,17 @@ func (a *account) draw(steady, work int64) {
 	}
 }
 
+// chargeSpent takes work that has been done from a provider's budget. An empty one stops no drone, but then the provider's next commands wait.
+func (s *state) chargeSpent(party string, work int64) {
+	if work == 0 {
+		return
+	}
+	if work > baseWork+s.accounts[party].spareWork(s.clock.Run, 0) {
+		s.accounts[party].tolls.usual.add(work, s.clock.Run, usualRefill)
+	}
+	s.accounts[party].draw(s.clock.Run, work)
+}
+
 // metered runs job with the free work and all that party may draw, and reports
 // whether that was enough. The job's cost must be the same at every node.
 func (s *state) metered(party string, priority int, free int64, job func(*geo.Meter)) bool {

@@ -160,7 +160,10 @@ func (ch *choice) search(s *state, m *geo.Meter) {
 
 // clears reports whether nothing at all is in the way of an option, at the delay that it has reached.
 func (ch *choice) clears(o option) bool {
-	return !o.meter.Over() && !o.blocked(o.hits) && len(ch.rules.barring(ch.party, o.rivalry.priority, o.shape.Plan)) == 0
+	if o.meter.Over() || o.blocked(o.hits) || len(ch.rules.barring(ch.party, o.rivalry.priority, o.shape.Plan)) > 0 {
+		return false
+	}
+	return o.rivalry.priority > 0 || !ch.rules.padsNear(ch.party, o.shape.Plan).matter()
 }
 
 // holds is catchUp for the whole search. Its course depends on which options were blocked, so none of that may change.

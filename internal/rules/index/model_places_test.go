@@ -149,5 +149,10 @@ func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int
 			closed = append(closed, provider.ID)
 		}
 	}
+	for _, pad := range brutePads(p, party, c, whole, after) {
+		if c.Priority == 0 && !slices.Contains(closed, pad.Owner) {
+			closed = append(closed, pad.Owner)
+		}
+	}
 	return closed
 }

@@ -228,7 +228,9 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
 	want, granted := m.expect(p, party, c)
 	dry := p.Check(party, c)
+	checkOutranking := m.checkOutranking(t, p, party, c, want)
 	got := p.send(party, c)
+	checkOutranking(got)
 	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
 		return
 	}
@@ -273,6 +275,9 @@ func TestAgainstBruteForce(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		p, m := newPool(t), model{}
+		if rapid.Bool().Draw(t, "tight") {
+			p = newPool(t, tightQuotas)
+		}
 		p.Observe(m)
 		g := newTraffic(p, rapid.Uint64().Draw(t, "seed"))
 		for range rapid.IntRange(100, 250).Draw(t, "commands") {

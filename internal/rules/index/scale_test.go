@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -15,7 +16,7 @@ const crowd = 25_000
 
 // crowded holds 125 discs at a time, in slots of a minute.
 func crowded(t *testing.T) pool {
-	p := newPool(t)
+	p := newPool(t, func(c *charter.Charter) { c.Quotas.OutrankingMinutes = 300 })
 	for i := range crowd {
 		slot := int64(i / 125)
 		c := flight(i, disc(1000+100*float64(i%125), 1000, 30, slot*minute, (slot+1)*minute))

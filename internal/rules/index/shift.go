@@ -337,6 +337,7 @@ func (f *filing) judgeWithout(s *state, lacks func(hit) bool) *Verdict {
 		v, deferred = f.weighUp(s, true)
 	}
 	s.accounts[f.party].draw(s.clock.Run, f.places.work-baseWork)
+	s.chargeSpent(f.party, f.waysWork)
 	switch {
 	case v.Outcome != Done:
 		return v
@@ -352,6 +353,7 @@ func (t *shifting) move(s *state, old row, f *filing) *Entry {
 	e, was := new(f.entry(s, old.entry)), old.entry
 	e.Fingerprint, e.Alternative, e.Delay = was.Fingerprint, was.Alternative, was.Delay+t.By+e.Delay
 	e.ShiftedIn, e.Replaced = t.Mark, Token{} // No request for the old plan is a repeat any longer.
+	f.noteRivalry(s)
 	if e.State.Flying() {
 		return s.followNewPlan(old, e, f)
 	}

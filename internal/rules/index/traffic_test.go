@@ -82,6 +82,8 @@ func (g *traffic) next() (party string, c Command) {
 		party = pick(r, old.Owner, old.Owner, old.Custodian)
 	}
 	switch n := r.IntN(100); {
+	case n < 3:
+		return g.padCommand()
 	case n < 45:
 		c = g.commit(party, id, old)
 	case n < 51 && old != nil:
@@ -117,6 +119,12 @@ func (g *traffic) housekeeping() Command {
 	case 2:
 		return g.amendment(func(c *charter.Charter) {
 			c.Providers[0].Region, c.Providers[1].Region = c.Providers[1].Region, c.Providers[0].Region
+			// Another provider comes to serve a part of this sky too, or leaves it.
+			if p := &c.Providers[g.sent%len(parties)]; p.MorePolygons == nil {
+				p.MorePolygons = [][][2]float64{outlineOf(rectangle(stripM-200.5, 900.5, 400, 400, 0, 1))}
+			} else {
+				p.MorePolygons = nil
+			}
 		})
 	}
 	now := g.Now() + r.Int64N(4*second)

@@ -54,8 +54,11 @@ type Verdict struct {
 	// Conflicts block the plan, and Missed are overlapped entries whose token
 	// the key lacked. They may share entries.
 	Conflicts, Missed []*Entry
-	// ClosedRegions are the providers whose terms bar the plan.
+	// ClosedRegions are the providers whose terms or pads bar the plan, and ClosedPads some or all of those pads.
 	ClosedRegions []string
+	ClosedPads    []*Pad
+	// PadsHemmed says that the plan enters none of those, but would block too many of the ways to them.
+	PadsHemmed bool
 	// WindowFull says that no delay in the window was clear. The lists then
 	// describe the plan as asked.
 	WindowFull bool
@@ -117,6 +120,11 @@ func (v *Verdict) refusal() string {
 		return notSeenToLeave
 	case len(v.Conflicts) > 0:
 		return "the plan conflicts with airspace that others hold"
+	case v.PadsHemmed:
+		return fmt.Sprintf("with its provider's other long plans, the plan would block over half of the ways to pad %s of %s: "+
+			"make it shorter or smaller, or move it further off", v.ClosedPads[0].ID, v.ClosedPads[0].Owner)
+	case len(v.ClosedPads) > 0:
+		return fmt.Sprintf("the plan enters pad %s, which %s has registered", v.ClosedPads[0].ID, v.ClosedPads[0].Owner)
 	case len(v.ClosedRegions) > 0:
 		return "the plan enters a closed region: " + strings.Join(v.ClosedRegions, ", ")
 	case len(v.Missed) > 0:

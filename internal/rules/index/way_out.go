@@ -129,13 +129,8 @@ func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
 	return &wayOut{flight: flight, drone: drone, present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork), rooms: map[Token]*geo.Plan{}}
 }
 
-// charge takes the work from a provider's budget. An empty one stops no drone, but then the provider's next commands wait.
 func (w *wayOut) charge(s *state, party string) {
-	work := min(w.meter.Spent(), wayOutWork)
-	if work > baseWork+s.accounts[party].spareWork(s.clock.Run, 0) {
-		s.accounts[party].tolls.usual.add(work, s.clock.Run, usualRefill)
-	}
-	s.accounts[party].draw(s.clock.Run, work)
+	s.chargeSpent(party, min(w.meter.Spent(), wayOutWork))
 }
 
 // excuse returns a plan's conflicts, less the closures that its part after a time only leaves or lands in. w may be nil.

@@ -165,7 +165,7 @@ func (n *testNode) held(t *testing.T) []any {
 	all = append(all, stops, err)
 	logins, err := n.owner.Logins(t.Context())
 	settings, _, _ := n.Book.Get("g1s")
-	return append(all, logins, err, string(settings), n.Index.Terms("alpha"), n.Index.Charter().Version)
+	return append(all, logins, err, string(settings), n.Index.Terms("alpha"), n.Index.Pads(), n.Index.Charter().Version)
 }
 
 func commitAt(id string, number int) try {

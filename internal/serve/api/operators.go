@@ -29,11 +29,14 @@ func (s *Server) putOperator(ctx context.Context, c *Call) error {
 			FiledMiBPerDay *int `json:"filed_mib_per_day"`
 		} `json:"limits"`
 		Suspended bool `json:"suspended"`
+		// PadGroups stay too, unless they are given.
+		PadGroups *[]int `json:"pad_groups"`
 	}
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	change := access.ChangeTo(client.OperatorSettings{Limits: in.Limits.Limits, Suspended: in.Suspended})
+	change.PadGroups = in.PadGroups
 	change.Limits.StoredMiB, change.Limits.FiledMiBPerDay = in.Limits.StoredMiB, in.Limits.FiledMiBPerDay
 	return c.answer(s.provider.Access.EditOperator(ctx, c.Caller, c.id(), change))
 }

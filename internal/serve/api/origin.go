@@ -8,6 +8,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -103,7 +104,7 @@ func (c *Call) settleRefusal(ctx context.Context, err error) error {
 	if err == nil || c.route.Fence == nil {
 		return err
 	}
-	if e := Problem(err); e.Status != http.StatusForbidden || e.Code != "over_quota" && e.Code != "suspended" && e.Code != client.CodeGroundStop {
+	if e := Problem(err); e.Status != http.StatusForbidden || !slices.Contains([]string{"over_quota", "suspended", client.CodeGroundStop, client.CodePadClosed}, e.Code) {
 		return err
 	}
 	if c.route.Lasting { // Its first deadline may have passed.

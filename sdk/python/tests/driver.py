@@ -10,7 +10,7 @@ from typing import Any
 from pydantic_core import to_json
 
 from airpact import ApiError, AsyncClient, Client, OutcomeUnknown, Refused
-from airpact.types import Area, Circle, Declaration, GroundStopRequest, PassReport, Plan, Report, ShiftRequest
+from airpact.types import Area, Circle, Declaration, GroundStopRequest, PadRequest, PassReport, Plan, Report, ShiftRequest
 
 
 async def take(items: Any) -> Any:
@@ -42,6 +42,14 @@ async def serve(sky: Client | AsyncClient) -> None:
                 return sky.mission(name, "plan")
             case "shift" | "checkShift":
                 return sky.shift(name, ShiftRequest(**body), dry_run=order["do"] == "checkShift")
+            case "putPad":
+                return sky.put_pad(name, PadRequest(**body))
+            case "deletePad":
+                return sky.delete_pad(name)
+            case "pads":
+                return sky.pads()
+            case "outrankings":
+                return sky.outrankings()
             case "putGroundStop":
                 return sky.put_ground_stop(name, GroundStopRequest(**body))
             case "liftGroundStop":

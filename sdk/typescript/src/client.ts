@@ -7,6 +7,7 @@ import { standIn } from "./pass.js";
 import { events, news, waitOut } from "./streams.js";
 import type {
   Area, Change, Circle, Conformance, Declaration, Flight, FlightNews, GroundStop, GroundStopList, GroundStopRequest, Mission, Notice, Obstacles,
+  Outranking, OutrankingList, Pad, PadList, PadRequest,
   PassReport, Plan, Position, QueryResult, Report, ReportResult, Reservation, Shift, ShiftRequest, State,
 } from "./types.js";
 
@@ -134,6 +135,26 @@ export class Client {
   /** Moves many flights by the same time, or cancels them. Under one `name`, no flight ever moves twice. */
   async shift(name: string, request: ShiftRequest, { dryRun = false } = {}): Promise<Shift> {
     return this.#json({ method: "PUT", path: flightPath(name, "", "shift"), body: request, params: dryRun ? { dry_run: "true" } : this.#demand });
+  }
+
+  /** Lists every provider's registered pads. */
+  async pads(): Promise<Pad[]> {
+    return (await this.#json<PadList>({ method: "GET", path: "/v1/pads" })).pads;
+  }
+
+  /** Registers or replaces a pad under a UUID, with the provider's credential. */
+  async putPad(id: string, pad: PadRequest): Promise<Pad> {
+    return this.#json({ method: "PUT", path: `/v1/pads/${encodeURIComponent(id)}`, body: pad });
+  }
+
+  /** Removes a pad, if there is one, with the provider's credential. */
+  async deletePad(id: string): Promise<void> {
+    await this.#json({ method: "DELETE", path: `/v1/pads/${encodeURIComponent(id)}` });
+  }
+
+  /** Says how often each provider has outranked each, with the provider's credential. */
+  async outrankings(): Promise<Outranking[]> {
+    return (await this.#json<OutrankingList>({ method: "GET", path: "/v1/outrankings" })).outrankings;
   }
 
   /** Lists where and when your provider refuses activations. */

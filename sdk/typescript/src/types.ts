@@ -163,8 +163,10 @@ export interface components {
              * @description The id that the plan has or would have, by which a restriction can admit it. A dry run has it with `flight`.
              */
             reservation?: string;
-            /** @description Regions whose terms refuse the plan. */
+            /** @description Regions whose terms or pads refuse the plan. */
             closed_regions?: string[];
+            /** @description Up to 64 pads that the plan enters, or else whose ways it would block. */
+            closed_pads?: string[];
             /**
              * Format: double
              * @description The least delay that would clear the plan, if one was found.
@@ -371,6 +373,34 @@ export interface components {
             status: number;
             conformance?: components["schemas"]["Conformance"];
             error?: components["schemas"]["Problem"];
+        };
+        /** OutrankingList */
+        OutrankingList: {
+            outrankings: components["schemas"]["Outranking"][];
+        };
+        /** PadList */
+        PadList: {
+            pads: components["schemas"]["Pad"][];
+        };
+        /**
+         * PadRequest
+         * @description A cylinder of up to 50 m in radius and 60 m in height, in the provider's region. Every provider sees it.
+         */
+        PadRequest: {
+            circle: components["schemas"]["Circle"];
+            /** Format: double */
+            floor_m: number;
+            /** Format: double */
+            ceiling_m: number;
+            /** @description The other providers that may use it. */
+            guests?: string[];
+            /** @description Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it. */
+            group?: number;
+            above?: components["schemas"]["Above"];
+            geoid_m?: components["schemas"]["Geoid"];
+            takeoff_elevation_m?: components["schemas"]["TakeoffElevation"];
+            ground_elevation_m?: components["schemas"]["GroundElevation"];
+            ground_m?: components["schemas"]["Ground"];
         };
         /** GroundStop */
         GroundStop: {
@@ -767,6 +797,44 @@ export interface components {
             /** @description Lets a filing be granted the detour. Otherwise its refusal only offers it. It needs pool version 6. */
             take?: boolean;
         };
+        /** Outranking */
+        Outranking: {
+            /** @description The provider whose plans did it. */
+            by: string;
+            /** @description The provider that was outranked. */
+            of: string;
+            /** @description Filings and changes that outranked something new. */
+            plans: number;
+            /** @description The reservations that they outranked. */
+            flights: number;
+            /** @description The pads that they entered or hemmed in. */
+            pads: number;
+            /**
+             * Format: uuid
+             * @description The reservation that did it last.
+             */
+            latest: string;
+            latest_time: components["schemas"]["Time"];
+        };
+        /**
+         * Pad
+         * @description Others' plans of priority 0 stay out of it. Its heights are above the ellipsoid.
+         */
+        Pad: {
+            /** Format: uuid */
+            id: string;
+            provider: string;
+            circle: components["schemas"]["Circle"];
+            /** Format: double */
+            floor_m: number;
+            /** Format: double */
+            ceiling_m: number;
+            /** @description The other providers that may use it. */
+            guests?: string[];
+            /** @description Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups` lack it. */
+            group?: number;
+            assurance?: components["schemas"]["Assurance"];
+        };
         /**
          * ShiftedFlight
          * @description A flight that was moved or cancelled.
@@ -909,6 +977,9 @@ export type Position = components['schemas']['Position'];
 export type QueryResult = components['schemas']['QueryResult'];
 export type Report = components['schemas']['Report'];
 export type ReportResult = components['schemas']['ReportResult'];
+export type OutrankingList = components['schemas']['OutrankingList'];
+export type PadList = components['schemas']['PadList'];
+export type PadRequest = components['schemas']['PadRequest'];
 export type GroundStop = components['schemas']['GroundStop'];
 export type GroundStopList = components['schemas']['GroundStopList'];
 export type GroundStopRequest = components['schemas']['GroundStopRequest'];
@@ -940,6 +1011,8 @@ export type Problem = components['schemas']['Problem'];
 export type Reservations = components['schemas']['Reservations'];
 export type Point = components['schemas']['Point'];
 export type DetourRequest = components['schemas']['DetourRequest'];
+export type Outranking = components['schemas']['Outranking'];
+export type Pad = components['schemas']['Pad'];
 export type ShiftedFlight = components['schemas']['ShiftedFlight'];
 export type KeptFlight = components['schemas']['KeptFlight'];
 export type Webhook = components['schemas']['Webhook'];

@@ -36,6 +36,11 @@ from .types import (
     Mission,
     Notice,
     Obstacles,
+    Outranking,
+    OutrankingList,
+    Pad,
+    PadList,
+    PadRequest,
     PassReport,
     Plan,
     Position,
@@ -202,6 +207,22 @@ class AsyncClient:
         params = {"dry_run": "true"} if dry_run else self._demand
         call = Call("PUT", _flight_path(name, kind="shift"), _wire(request), params)
         return Shift.model_validate(await self._json(call))
+
+    async def pads(self) -> list[Pad]:
+        """Lists every provider's registered pads."""
+        return PadList.model_validate(await self._json(Call("GET", "/v1/pads"))).pads
+
+    async def put_pad(self, uuid: str, pad: PadRequest) -> Pad:
+        """Registers or replaces a pad under a UUID, with the provider's credential."""
+        return Pad.model_validate(await self._json(Call("PUT", "/v1/pads/" + quote(uuid, safe=""), _wire(pad))))
+
+    async def delete_pad(self, uuid: str) -> None:
+        """Removes a pad, if there is one, with the provider's credential."""
+        await self._json(Call("DELETE", "/v1/pads/" + quote(uuid, safe="")))
+
+    async def outrankings(self) -> list[Outranking]:
+        """Says how often each provider has outranked each, with the provider's credential."""
+        return OutrankingList.model_validate(await self._json(Call("GET", "/v1/outrankings"))).outrankings
 
     async def ground_stops(self) -> list[GroundStop]:
         """Lists where and when your provider refuses activations."""

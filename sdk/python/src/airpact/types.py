@@ -381,8 +381,11 @@ class Obstacles(BaseModel):
     clear_lower_m: float | None = None
     """The same, lower. The ground is not looked at."""
 
+    closed_pads: list[str] | None = None
+    """Up to 64 pads that the plan enters, or else whose ways it would block."""
+
     closed_regions: list[str] | None = None
-    """Regions whose terms refuse the plan."""
+    """Regions whose terms or pads refuse the plan."""
 
     detour: Detour | None = None
     earliest_delay_s: float | None = None
@@ -592,6 +595,73 @@ class ReportResult(BaseModel):
     """
     conformance: Conformance | None = None
     error: Problem | None = None
+
+
+class Outranking(BaseModel):
+    by: str
+    """The provider whose plans did it."""
+
+    flights: int
+    """The reservations that they outranked."""
+
+    latest: str
+    """The reservation that did it last."""
+
+    latest_time: datetime.datetime
+    of: str
+    """The provider that was outranked."""
+
+    pads: int
+    """The pads that they entered or hemmed in."""
+
+    plans: int
+    """Filings and changes that outranked something new."""
+
+
+class OutrankingList(BaseModel):
+    outrankings: list[Outranking]
+
+
+class Pad(BaseModel):
+    """Others' plans of priority 0 stay out of it. Its heights are above the ellipsoid."""
+
+    ceiling_m: float
+    circle: Circle
+    floor_m: float
+    id: str
+    provider: str
+    assurance: str | None = None
+    group: int | None = None
+    """Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups`
+    lack it.
+    """
+    guests: list[str] | None = None
+    """The other providers that may use it."""
+
+
+class PadList(BaseModel):
+    pads: list[Pad]
+
+
+class PadRequest(BaseModel):
+    """A cylinder of up to 50 m in radius and 60 m in height, in the provider's region. Every
+    provider sees it.
+    """
+    ceiling_m: float
+    circle: Circle
+    floor_m: float
+    above: str | None = None
+    geoid_m: float | None = None
+    ground_elevation_m: list[float] | None = None
+    ground_m: list[float] | None = None
+    group: int | None = None
+    """Unless it is 0, it keeps out those of the provider's own operators whose `pad_groups`
+    lack it.
+    """
+    guests: list[str] | None = None
+    """The other providers that may use it."""
+
+    takeoff_elevation_m: float | None = None
 
 
 class Area(BaseModel):

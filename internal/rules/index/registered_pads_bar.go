@@ -1,0 +1,168 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file finds the registered pads that a plan may not use. They refuse an ordinary plan as a closed
+// region does. A higher priority outranks them, within the limits in outranking.go.
+
+const (
+	// padWork is the price of looking at a pad whose box a volume meets.
+	padWork = 20
+	// maxNamedPads is the most that a verdict lists.
+	maxNamedPads = 64
+	// padGrace is how far ahead a drone in the air may book the pad that it was cleared for.
+	padGrace = hour
+)
+
+// isClosedTo reports whether a provider is neither the pad's owner nor its guest.
+func (p *Pad) isClosedTo(party string) bool {
+	return p.Owner != party && !slices.Contains(p.Guests, party)
+}
+
+// isKeptFrom reports whether the pad is party's own, and is kept for a group that an operator is not in.
+func (p *Pad) isKeptFrom(party string, isIn func(group int) bool) bool {
+	return p.Group != 0 && p.Owner == party && !isIn(p.Group)
+}
+
+// meets reports whether volume i of a plan is in the pad at any time.
+func (p *Pad) meets(plan *geo.Plan, i int, m *geo.Meter) bool {
+	floorM, ceilingM := plan.Altitudes(i)
+	padFloorM, padCeilingM := p.Space.Altitudes(0)
+	return floorM < padCeilingM && padFloorM < ceilingM && m.RecallOverlap(plan, i, p.Space, 0)
+}
+
+// entered returns the closed pads that the volumes of a plan which end after a time enter, and are not excused from.
+// Its work is in proportion to the plan's size. Beyond that, each volume is taken to enter a pad nearby.
+func (g *padRegister) entered(p *geo.Plan, after int64, closed func(*Pad) bool, excused func(pad *Pad, i int) bool) (pads []*Pad) {
+	if len(g.pads) == 0 {
+		return nil
+	}
+	nearby := g.find(p.BoxAround(0, p.Len()), nil, closed)
+	if nearby == nil {
+		return nil
+	}
+	m := geo.NewMeter(2*freeWork(p) + 2*p.RareWork())
+	note := func(pad *Pad, i int) {
+		if !excused(pad, i) && len(pads) < maxNamedPads && !slices.Contains(pads, pad) {
+			pads = append(pads, pad)
+		}
+	}
+	for i := range p.Len() {
+		if _, end := p.Times(i); end <= after {
+			continue
+		}
+		g.find(p.Box(i), m, func(pad *Pad) bool {
+			if closed(pad) && pad.meets(p, i, m) {
+				note(pad, i)
+			}
+			return false
+		})
+		if m.Over() {
+			note(nearby, i)
+		}
+	}
+	return pads
+}
+
+// nearPads is how a plan stands to the pads that are closed to its provider, whatever its flight may hold there.
+type nearPads struct {
+	enters    bool
+	lingersBy []*Pad
+}
+
+func (n nearPads) matter() bool { return n.enters || len(n.lingersBy) > 0 }
+
+func (r *rules) padsNear(party string, p *geo.Plan) nearPads {
+	if len(r.pads.pads) == 0 {
+		return nearPads{}
+	}
+	closed := func(pad *Pad) bool { return pad.isClosedTo(party) }
+	return nearPads{r.pads.entered(p, geo.Always, closed, func(*Pad, int) bool { return false }) != nil, r.pads.lingeredBy(party, p)}
+}
+
+// MayMeetPads reports whether a rival's pad could refuse party's plan at some time.
+func (x *Index) MayMeetPads(party string, p *geo.Plan) bool {
+	return x.state.Load().rules.Load().padsNear(party, p).matter()
+}
+
+func noVolume(int) bool { return false }
+
+// padRights returns a test of whether volume i of next may be in a closed pad, by what old, which may be nil, was granted.
+// It may keep what it holds. A drone in the air may be late, so it may also use its pads at other times, in the next hour.
+func (s *state) padRights(old *Entry, next *shape) func(pad *Pad, i int) bool {
+	if old == nil || old.Kind != Reservation || old.State.Closed() {
+		return func(*Pad, int) bool { return false }
+	}
+	held, present := holder(old.Plan, next, s.shownNow.Load()), s.shownPresent.Load()
+	inAir, m := old.InAir(present), geo.NewMeter(2*freeWork(next.Plan))
+	heldVolume := -1 // A volume may be in many pads.
+	return func(pad *Pad, i int) bool {
+		if heldVolume == i || held(i) {
+			heldVolume = i
+			return true
+		}
+		if _, end := next.Plan.Times(i); !inAir || end > present+padGrace {
+			return false
+		}
+		for n := 0; n < old.Plan.Len() && m.Spend(pairWork); n++ {
+			if pad.meets(old.Plan, n, m) {
+				return !m.Over()
+			}
+		}
+		return false
+	}
+}
+
+// rivalsPads returns the pads that the part of the plan after a time enters with no right. If there are none, it returns those that it hems in.
+func (f *filing) rivalsPads(s *state, after int64) (pads []*Pad, areHemmed bool) {
+	if !f.near.matter() {
+		return nil, false
+	}
+	_, old := s.own(f.party, f.ID)
+	if f.near.enters {
+		closed := func(pad *Pad) bool { return pad.isClosedTo(f.party) }
+		if pads = f.barredUnder.pads.entered(f.survey.shape.Plan, after, closed, s.padRights(old, f.survey.shape)); pads != nil {
+			return pads, false
+		}
+	}
+	pads = f.hemmedPads(s, old)
+	return pads[:min(len(pads), maxNamedPads)], pads != nil
+}
+
+// shutOut sets the regions and the pads that refuse the part of the plan after a time. A pad's owner counts
+// as a closed region, so that a client which knows nothing of pads does not take the plan for clear.
+func (f *filing) shutOut(s *state, v *Verdict, after int64) {
+	v.ClosedRegions = f.closedRegions(s, after)
+	if f.Priority > 0 || !f.near.matter() {
+		return
+	}
+	v.ClosedPads, v.PadsHemmed = f.rivalsPads(s, after)
+	for _, pad := range v.ClosedPads {
+		v.ClosedRegions = append(v.ClosedRegions, pad.Owner)
+	}
+	slices.Sort(v.ClosedRegions)
+	v.ClosedRegions = slices.Compact(v.ClosedRegions)
+}
+
+// OwnPadAgainst returns one of party's pads that keeps out an ordinary plan for an id, if its operator is in just
+// the groups that pass a test, or nil. It decides no verdict, since the index knows no operators.
+func (x *Index) OwnPadAgainst(party string, isIn func(group int) bool, id ID, p *geo.Plan) *Pad {
+	s := x.state.Load()
+	closed := func(pad *Pad) bool { return pad.isKeptFrom(party, isIn) }
+	var rights func(*Pad, int) bool
+	pads := s.rules.Load().pads.entered(p, s.shownNow.Load(), closed, func(pad *Pad, i int) bool {
+		if rights == nil {
+			_, old := s.own(party, id)
+			rights = s.padRights(old, newShape(p))
+		}
+		return rights(pad, i)
+	})
+	if pads == nil {
+		return nil
+	}
+	return pads[0]
+}

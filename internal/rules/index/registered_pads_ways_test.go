@@ -1,0 +1,154 @@
+package index
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+const hubX, hubY = 10_000, 10_000
+
+// onRing returns the place k twelfths of the way round the hub.
+func onRing(k, radiusM float64) (xM, yM float64) {
+	sin, cos := math.Sincos(k * math.Pi / 6)
+	return hubX + radiusM*cos, hubY + radiusM*sin
+}
+
+// ring is twelve touching circles round the hub, from the ground to 150 m.
+func ring(radiusM float64, start, end int64) (volumes []geo.Volume) {
+	for k := range 12 {
+		xM, yM := onRing(float64(k), radiusM)
+		v := disc(xM, yM, 0.25*radiusM, start, end)
+		v.CeilingM = 150
+		volumes = append(volumes, v)
+	}
+	return volumes
+}
+
+func withHub(t *testing.T) pool {
+	p := newPool(t)
+	p.putPad(Created, "a", padAt("hub", hubX, hubY, "c"))
+	return p
+}
+
+func TestARingOfBookingsDoesNotCloseAHub(t *testing.T) {
+	for _, radiusM := range []float64{100, 560, 1900} {
+		for _, lasts := range []int64{10 * minute, 8 * hour} {
+			p := withHub(t)
+			v := p.must(Refused, "b", flight("ring", ring(radiusM, 0, lasts)...))
+			require.True(t, v.PadsHemmed)
+			require.Equal(t, []string{"a"}, v.ClosedRegions)
+			require.Equal(t, Refused, p.Check("b", flight("ring", ring(radiusM, 0, lasts)...)).Outcome)
+			require.Equal(t, Done, p.Check("c", flight("a guest's", ring(radiusM, 0, lasts)...)).Outcome)
+
+			granted := 0
+			for k, piece := range ring(radiusM, 0, lasts) {
+				if p.send("b", p.fresh(flight(k, piece))).Outcome == Created {
+					granted++
+				}
+				p.reload()
+			}
+			require.Positive(t, granted)
+			require.Less(t, granted, 8, "piece by piece, at %v m for %v minutes", radiusM, lasts/minute)
+		}
+	}
+}
+
+func TestAHubIsNotClosedByARoofAThinWallOrAChainOfShortVolumes(t *testing.T) {
+	roof := disc(hubX, hubY, 40, 0, hour)
+	roof.FloorM, roof.CeilingM = MaxPadHeightM, MaxPadHeightM+0.01
+	horseshoe := geo.Volume{CeilingM: 150, Start: t0, End: t0 + hour}
+	for k := range 24 {
+		horseshoe.Polygon = append(horseshoe.Polygon, at(onRing(float64(min(k, 23-k))*1.09, float64(500+k/12))))
+	}
+	var chain, bars []geo.Volume
+	for k := range int64(30) {
+		chain = append(chain, ring(560, k*minute, (k+1)*minute)...)
+	}
+	for k := range 48 {
+		xM, yM := onRing(float64(k)/4, 300)
+		bars = append(bars, disc(xM, yM, 0.5, 0, hour))
+	}
+	for name, volumes := range map[string][]geo.Volume{"roof": {roof}, "horseshoe": {horseshoe}, "chain": chain, "bars": bars} {
+		require.True(t, withHub(t).must(Refused, "b", flight(name, volumes...)).PadsHemmed, name)
+	}
+}
+
+func TestRivalsStillPassAndWorkNearAHub(t *testing.T) {
+	p := withHub(t)
+	for k := range int64(40) { // They cross right over the pad, without a break.
+		over := rectangle(hubX-500, hubY-30, 1000, 60, 2*k*minute, 2*(k+1)*minute)
+		over.FloorM = 70
+		p.file("b", flight(k, over))
+	}
+	p.file("b", flight("survey", rectangle(hubX+100, hubY+100, 3000, 3000, 2*hour, 10*hour)))
+	slanting := geo.Volume{Polygon: []geo.LngLat{at(hubX-3000, hubY-2700), at(hubX+2700, hubY+3000), at(hubX+2700, hubY+3050), at(hubX-3000, hubY-2650)}}
+	slanting.CeilingM, slanting.Start, slanting.End = 150, t0+11*hour, t0+12*hour
+	p.file("b", flight("a corridor whose box holds the pad", slanting))
+	p.file("b", flight("out of reach", ring(5000, 13*hour, 14*hour)...))
+
+	either := flight("either", ring(560, 15*hour, 16*hour)...)
+	either.Alternatives = []Alternative{{Plan: plan(pad(0, hour))}}
+	require.Equal(t, 1, p.must(Created, "b", either).Alternative)
+}
+
+func TestARingWithAPriorityOutranksThePad(t *testing.T) {
+	p := withHub(t)
+	p.must(OverQuota, "b", flight("ring", ring(560, 0, 8*hour)...).priority(100))
+	p.file("b", flight("ring", ring(560, 0, hour)...).priority(100))
+	require.Equal(t, []Outranking{{Of: "a", Plans: 1, Pads: 1, Latest: idOf("ring"), LatestAt: t0}}, p.Outrankings("b"))
+}
+
+func TestARingThatIsOlderThanThePadMayShrinkButNotGrow(t *testing.T) {
+	p := newPool(t)
+	e := p.file("b", flight("ring", ring(560, 0, 2*hour)...))
+	p.putPad(Created, "a", padAt("hub", hubX, hubY))
+	p.must(Refused, "b", flight("ring", ring(560, 0, 3*hour)...).over(e))
+	p.must(Done, "b", flight("ring", ring(560, 0, hour)...).over(e))
+}
+
+func TestAShiftCannotCloseARingOrEnterAPad(t *testing.T) {
+	p := newPool(t)
+	older := p.file("b", flight("older", disc(hubX, hubY, 10, 5*hour, 5*hour+minute)))
+	p.putPad(Created, "a", padAt("hub", hubX, hubY))
+	require.Len(t, p.must(Done, "b", p.shift(hour, older)).Shifted[0].ClosedPads, 1)
+
+	p.file("b", flight("east", ring(560, 2*hour, 3*hour)[:4]...))
+	west := p.file("b", flight("west", ring(560, hour/2, 3*hour/2)[6:10]...))
+	require.True(t, p.must(Done, "b", p.shift(hour, west)).Shifted[0].PadsHemmed)
+}
+
+func TestPadsMakeNoFenceAndTakeNoRivalsSite(t *testing.T) {
+	p := newPool(t, sharedCity)
+	for k := range 15 {
+		p.putPad(Created, "a", padAt(k, 1000+100*float64(k), 1000))
+	}
+	require.Contains(t, p.putPad(WrongState, "a", padAt("longer", 2500, 1000)).Reason, "row of pads")
+	p.putPad(Created, "a", padAt("after a gap", 2700, 1000))
+	p.putPad(WrongState, "a", padAt("in the gap", 2550, 1000))
+
+	const cityX = farCity + 15_000
+	p.putPad(Created, "b", padAt("hub", cityX, hubY))
+	walled := 0
+	for k := range 48 { // Two storeys of them stand round it.
+		xM, yM := onRing(float64(k/2)/2, 280)
+		v := disc(xM-hubX+cityX, yM, 40, 0, 1)
+		v.FloorM, v.CeilingM = float64(k%2*60), float64(k%2*60+60)
+		p.state.Load().accounts["c"].tolls = tolls{}
+		if p.send("c", &PutPad{Basis: p.Seq(), Pad: Pad{ID: idOf(fmt.Sprint("wall", k)), Space: plan(v)}}).Outcome == Created {
+			walled++
+		}
+	}
+	require.Positive(t, walled)
+	require.Less(t, walled, 24)
+
+	p.file("b", flight("from its site", disc(cityX, 1000, 30, hour, hour+minute), rectangle(cityX, 1000, 3000, 30, hour+minute, 2*hour)))
+	require.Contains(t, p.putPad(WrongState, "c", padAt("squat", cityX+100, 1000, "b")).Reason, "flights of b")
+	p.putPad(Created, "c", padAt("under its way", cityX+1500, 1000))
+	p.file("b", flight("in a region that is not its own", disc(5000, 5000, 30, 0, hour)))
+	p.putPad(Created, "a", padAt("at home", 5000, 5000))
+}
