@@ -78,7 +78,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [ids](ids.md) | No rival can take a provider's ids | In force |
 | [tolls](tolls.md) | Every command pays by its size | In force |
 | [shares](shares.md) | The leader paces each provider by what its commands cost | In force |
-| [no-rival-grounds-a-provider](no-rival-grounds-a-provider.md) | Pads, limits on outranking, and emergencies | Set aside |
+| [no-rival-grounds-a-provider](no-rival-grounds-a-provider.md) | Pads, limits on outranking, and emergencies | In force |
 
 ## The index
 

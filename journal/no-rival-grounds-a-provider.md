@@ -20,9 +20,35 @@ These were tried on a local pool of five providers with default settings, before
 
 A refusal puts the pad's owner in `closed_regions`. A program written for the last release calls a dry run clear if that and `conflicts` are empty, so a new field alone would have misled it.
 
-Terms already let a provider close its region to ordinary flights, so pads give it new power only where regions overlap. There it could have ringed or roofed a rival's pad, which the gap of 200 m prevents. It can still be first to register a site that a rival uses. The remedy is an amendment, which drops pads outside a region or over a quota.
+Terms already let a provider close its region to ordinary flights, so pads give it new power only where regions overlap. An amendment drops pads outside a region or over a quota.
 
 A pad's operators are private. Listing them in the book under the pad would have made each registration a write to two logs, with a crash or a race between them. So the pad has a public group number, and each operator's settings list its groups. Each is one write, and a lost book shuts operators out instead of letting them in. The price is that the node checks this, by its own copy of the register.
+
+## A ring round the hub
+
+With pads alone, a trial booked twelve circles of 205 m in a ring 560 m from a hub, for eight hours. They were accepted, and no order left. A refusal also named only one of the 24 pads that it entered.
+
+| Option | Result |
+|---|---|
+| Larger pads | Not built. The ring moves out, and 256 pads of 1 km are a city |
+| A lane from each pad | Not built. The ring stands at its end, and stacked lanes are a wall |
+| A limit on area times time | Not built. A wall 1 m thick has almost no area |
+| No long volume within 1 km of a pad | Not built. It bans surveys from a city, and a chain of short volumes passes |
+| A hub's flights displace ordinary plans | Not built. Equal priorities would overlap. Priority 1 with `may_outrank` does this already, and is the backstop |
+| A search of the sky round the pad at each nearby filing | Not built. It is exact, but puts a search of thousands of volumes into the ordered step of ordinary flights |
+| Half of the ways stay open, counting only plans that linger (kept) | It refuses enclosures and little else, and needs no search |
+
+Twelve surveys and a ring look alike one plan at a time, so the rule has to add plans up. Each provider's account lists its lingering plans, and a new one is summed with those. Shares are sums and not unions, so two plans on one bearing count twice. That errs towards the hub.
+
+The first limit was a third, measured by boxes. On paper it refused a slanting corridor whose box held the pad from 1 km away, and any long straight one within 870 m. With bearings from the outline's own corners and a limit of a half, nothing that lies to one side of a pad is refused by itself. Bearings are whole numbers on a diamond, since a sine may differ between processors. Volumes count as 20 m wider, 10 m taller and 20 s longer, or bars 1 m wide would have made a cage that blocked almost nothing.
+
+The threshold for lingering was first 10 s. A rival's busy corridor straight over a pad would then have been cut to about a dozen flights an hour, which gives the pad's owner a weapon. At four minutes a determined rival can still build a ring from some hundreds of brief plans. No rule that looks at plans can tell those from traffic, so that case is left to priority and to the majority.
+
+## Pads as a weapon
+
+The gap of 200 m was thought to keep one provider from ringing another's pad. It does not: 57 pads in three storeys enclose it for good. So a provider's pads are held to the same half. The quota of 256 would also have made a wall 12 km long and 120 m high, so a row of pads ends within 1,500 m.
+
+The index cannot know who owns a site. Refusing a pad wherever a rival has flights would let the rival keep a provider from its own hub with one booking. So use counts only where the rival's region holds the place too. Elsewhere the region's terms could shut that rival out anyway. A guest's use counts as well, or a squatter would name its victim a guest and strike it off a moment later.
 
 ## Outranking
 
@@ -32,8 +58,6 @@ Area times time was the first idea for size. It fails: 14,000 km² for two secon
 
 A budget for each day was not built. It would refuse the last real emergency of a bad day. The counts are public instead, and a majority can lower a provider's priority.
 
-The reason is stored as a second line of the flight's details. A record of its own would have needed its own handling of crashes, repeats, sweeps and backups.
-
 ## Cost
 
 On a shared machine at a load average of about 60:
@@ -42,7 +66,7 @@ On a shared machine at a load average of about 60:
 |---|---|---|
 | An ordinary write, with no pads | A profile of `BenchmarkOrderedStep` at 300,000 volumes | The new code had 0.02 s of the 9.8 s in `Prepare` and `Apply` |
 | Looking among 6,400 pads, for ten volumes | `BenchmarkPads` | 1.6 µs, ahead of the plan's turn unless a window moves it |
-| Registering one more of those | The same | 0.24 ms to copy the register, for which it pays a toll of 1 ms |
+| Registering one more of those | The same | 0.24 ms to copy the register, for which, with its checks, it pays a toll of 4 ms |
 
 Pads are sorted by latitude and not put in a tree, since each registration would have rebuilt the tree in the ordered step.
 
