@@ -23,7 +23,8 @@ import (
 // desk is a dispatcher at the console, as an operator who has no flights yet.
 type desk struct {
 	*browser
-	home *pool.Node
+	providersToken string
+	home           *pool.Node
 	// own is a colleague of the same operator.
 	own, rival, provider *client.Client
 	operator             string
@@ -43,7 +44,7 @@ func atDesksIn(t *testing.T, start func(*testing.T) *browser, cases ...func(*des
 	for _, run := range cases {
 		name := nameOfCase(run)
 		t.Run(name, func(t *testing.T) {
-			d := &desk{browser: b.in(t), home: p.Nodes[0], rival: rival, provider: provider, operator: name}
+			d := &desk{browser: b.in(t), home: p.Nodes[0], rival: rival, provider: provider, operator: name, providersToken: members[0].Credentials.Provider}
 			d.own, d.credential = provider.WithToken(d.issue().Token), d.issue()
 			d.visit("about:blank")
 			d.open(d.home.URL, d.credential.Token)

@@ -126,6 +126,7 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 	who := call.Caller
 	return call.JSON(http.StatusOK, struct {
 		Operator    string   `json:"operator"`
+		Provider    bool     `json:"provider"`
 		Custody     bool     `json:"custody"`
 		ReadOnly    bool     `json:"read_only"`
 		MaxPriority int      `json:"max_priority"`
@@ -133,7 +134,7 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
 		Streets     *Streets `json:"streets,omitempty"`
-	}{who.Operator, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets.shown()})
+	}{who.Operator, who.Provider, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets.shown()})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".

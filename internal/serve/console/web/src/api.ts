@@ -83,7 +83,7 @@ async function fetchWithBasis(path: string, options: RequestInit): Promise<Respo
 export async function callForText(method: string, path: string, body?: string, token?: string): Promise<string> {
   let response: Response;
   let text: string;
-  const writes = method !== "GET" && (path.startsWith(flightPath("")) || path.startsWith("/v1/shifts/"));
+  const writes = method !== "GET" && [flightPath(""), "/v1/shifts/", "/v1/ground-stops/"].some((start) => path.startsWith(start));
   try {
     response = await (writes ? fetchWithBasis : fetch)(path, {
       method,

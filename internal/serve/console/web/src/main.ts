@@ -14,6 +14,7 @@ import { showDrones, startPositions } from "./positions";
 import { loadRates, noteChanges } from "./rates";
 import { addWaypoint } from "./route";
 import { startShift } from "./shift";
+import { startStops } from "./stops";
 import type { Session } from "./types";
 
 let refreshFlights = () => {};
@@ -62,6 +63,7 @@ function startWork(): void {
   else refreshPlan = startPlan();
   refreshFlights = startFlights();
   if (!pool.session?.read_only) startShift(refreshFlights);
+  startStops();
   startPositions();
   const point = (at: L.LatLng) => (currentTab() === "plan" ? addWaypoint(at) : selectAt(at));
   map.on("click", ({ latlng }) => point(latlng));

@@ -162,3 +162,9 @@ export function startMap(): void {
     refreshSky();
   });
 }
+
+/** The map's view, as the API takes an area. */
+export function areaInView(): { polygon: number[][] } {
+  const view = map.getBounds();
+  return { polygon: [view.getSouthWest(), view.getSouthEast(), view.getNorthEast(), view.getNorthWest()].map((at) => [at.wrap().lng, at.lat]) };
+}

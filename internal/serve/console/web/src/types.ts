@@ -83,6 +83,7 @@ export interface Obstacles {
   conflicts: Reservation[];
   meetings?: { volume: number; reservation: string; start: string; end: string }[];
   closed_regions?: string[];
+  closed_pads?: string[];
   earliest_delay_s?: number;
   clear_higher_m?: number;
   clear_lower_m?: number;
@@ -133,6 +134,7 @@ export interface Member {
 
 export interface Session {
   operator: string;
+  provider: boolean;
   custody: boolean;
   read_only: boolean;
   max_priority: number;

@@ -224,7 +224,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
   const delay = flying ? undefined : found.earliest_delay_s;
   verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
     said,
-    ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
+    ...(found.closed_regions ?? []).map((region) => make("p", "", `${found.closed_pads ? "A pad, or more, in the" : "The"} region of ${nameOf(region)} is closed to this flight.`)),
     isRestricted(found) && found.reservation !== undefined && make("p", "admit", "The authority can admit this flight. Keep its id, and give them its reservation: ", make("code", "", found.reservation)),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
     plan.request.route !== undefined && offerDetour(found.detour),
