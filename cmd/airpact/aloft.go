@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,9 +90,24 @@ func reportCommand() *cobra.Command {
 			o.sayf("The drone is on the ground. The flight is %s.", result.State)
 		case result.Conforming:
 			o.sayf("The drone is inside its plan. The flight is %s.", result.State)
+		case result.Deviation != nil:
+			o.sayf("The drone is outside its plan: %s. The flight is %s.", sayDeviation(result.Deviation), result.State)
 		default:
 			o.sayf("The drone is outside its plan. The flight is %s.", result.State)
 		}
 		return nil
 	})
+}
+
+func sayDeviation(d *client.Deviation) string {
+	var parts []string
+	for _, part := range []struct {
+		amount float64
+		words  string
+	}{{d.OutsideM, "m to one side"}, {d.AboveM, "m too high"}, {d.BelowM, "m too low"}, {d.EarlyS, "s early"}, {d.LateS, "s late"}} {
+		if part.amount > 0 {
+			parts = append(parts, fmt.Sprintf("%.1f %s", part.amount, part.words))
+		}
+	}
+	return fmt.Sprintf("%s for volume %d", strings.Join(parts, " and "), d.Volume)
 }

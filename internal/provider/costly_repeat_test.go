@@ -29,7 +29,7 @@ func (w world) holdSurveys(search time.Duration) {
 }
 
 func TestAPlanThatIsOnlyHeldUpIsToldToTryAgain(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: outrankFreely}, func(w world) {
 		_, blanket := w.fill(w.Node("bravo-1"))
 		blanket.Priority = 100
 		w.holdSurveys(6 * time.Second)
@@ -78,7 +78,7 @@ func (h hasty) Deadline() (time.Time, bool) {
 }
 
 func TestAnEmergencyIsClearedIfFindingItsKeyTakesTooLong(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: outrankFreely}, func(w world) {
 		held, blanket := w.fill(w.Node("bravo-1"))
 		a, keys := w.Node("alpha-1"), []int{}
 		a.IndexLog.Intercept(on(func(c *index.Commit) providertest.Fate {

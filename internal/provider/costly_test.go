@@ -85,7 +85,7 @@ func TestADelayedTryCannotLandAfterACostlyPlanIsRefused(t *testing.T) {
 }
 
 func TestACostlyPlanIsClearedAndActivatedOutOfLine(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: outrankFreely}, func(w world) {
 		held, blanket := w.fill(w.Node("bravo-1"))
 		a, urgent := w.Node("alpha-1"), provider.Caller{Operator: "rescue", MaxPriority: 100}
 		asked := tickets(a)
@@ -104,7 +104,7 @@ func TestACostlyPlanIsClearedAndActivatedOutOfLine(t *testing.T) {
 }
 
 func TestACostlyChoiceIsSeenThrough(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: outrankFreely}, func(w world) {
 		held, blanket := w.fill(w.Node("bravo-1"))
 		a, hour := w.Node("alpha-1"), time.Hour.Microseconds()
 		twice := []*geo.Plan{blanket.Plan.Shift(hour / 2)}
@@ -120,7 +120,7 @@ func TestACostlyChoiceIsSeenThrough(t *testing.T) {
 }
 
 func TestAPlanThatCannotBeJudgedInTimeIsRefusedAsSuch(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+	inPool(t, options{Charter: outrankFreely}, func(w world) {
 		_, blanket := w.fill(w.Node("bravo-1"))
 		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} { // No node finishes its search.
 			w.Node(name).IndexLog.Intercept(on(always[*index.Surveyed](providertest.Hold)))

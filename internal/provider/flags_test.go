@@ -175,7 +175,7 @@ func TestFlagsAreToldAlthoughTheirSearchIsSlow(t *testing.T) {
 func TestAFlagThatLapsesWithTimeIsNews(t *testing.T) {
 	for name, emergencyStays := range map[string]time.Duration{"the flight's volume ends": time.Hour, "the other's does": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			inPool(t, options{}, func(w world) {
+			inPool(t, options{Charter: outrankFreely}, func(w world) {
 				a := w.Node("alpha-1")
 				mine := w.watch(a, operator)
 				w.file(a, operator, "f", &provider.Request{Plan: w.plan(time.Minute, time.Minute, 0.01, 0.02, 0.02, 0.02)})

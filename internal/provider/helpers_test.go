@@ -16,6 +16,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -44,6 +45,11 @@ type world struct {
 func inPool(t *testing.T, o options, test func(w world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) { test(world{t, providertest.New(t, o), time.Now()}) })
+}
+
+// outrankFreely is for tests that make costly searches, or many flags, with one huge emergency.
+func outrankFreely(c *charter.Charter) {
+	c.Quotas.RivalQuotas = charter.RivalQuotas{OutrankingKm2: 1e6, OutrankingMinutes: 1e6, OutrankedFlights: 1e6}
 }
 
 // ctx has a request's deadline, and is never late.

@@ -50,7 +50,7 @@ func TestANewStreamBeginsWithEveryFlagThatWasAcknowledged(t *testing.T) {
 			if slow {
 				provider.MissEveryDeadline(t)
 			}
-			inPool(t, options{}, func(w world) {
+			inPool(t, options{Charter: outrankFreely}, func(w world) {
 				a := w.Node("alpha-1")
 				w.stopTrackers("alpha-1")
 				var lngs []float64

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/passes"
@@ -25,6 +26,8 @@ import (
 type Tracking struct {
 	// Conforming is whether the position lies inside the flight's volumes at its time, or the drone is on the ground.
 	Conforming bool
+	// Deviation says how it misses them, if it does.
+	Deviation *client.Deviation
 	// Doubt says why the report has left an earlier place blocked, or is "".
 	Doubt string
 	// Entry is the flight once the report has been acted on.
@@ -209,6 +212,9 @@ func (r *Report) judge(e *index.Entry) (judgement, error) {
 		return judgeStray4(x, e, r.report, exact)
 	}
 	t := Tracking{Conforming: !sight.Course.Astray(), Entry: e}
+	if !t.Conforming {
+		t.Deviation = deviationOf(e.Plan, exact)
+	}
 	switch doubted, refused := x.Doubt(e, exact, sight); {
 	case refused:
 		return judgement{}, fail.Invalid("point", "%s", jumpDoubt)

@@ -108,7 +108,7 @@ func (t *try) foregone(c chosen, e *index.Entry, isUndone bool) *index.Verdict {
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "the provider has suspended this operator since the shift began"}
 	case isUndone: // A new token would lift the flag, and its operator might never see it.
 		return wasUndone
-	case t.usage.PadAgainst(t.caller, e.ID, e.Priority, e.Plan) != nil:
+	case t.index.HasPads() && t.usage.PadAgainst(t.caller, e.ID, e.Priority, e.Plan.Shift(t.ByUS)) != nil:
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "the plan enters a pad that the provider keeps for other operators"}
 	case e.Priority > t.caller.MaxPriority:
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "this credential may not use the flight's priority"}

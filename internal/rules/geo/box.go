@@ -38,6 +38,9 @@ func (b Box) Union(c Box) Box {
 
 func steps(degrees float64) int64 { return int64(mul(degrees, stepsPerDegree)) }
 
+// BoxAt returns a box that holds a valid position.
+func BoxAt(at LngLat) Box { return boxAround([]LngLat{at}) }
+
 // boxAround returns a box that holds a polygon within maxReachM, or one position.
 func boxAround(positions []LngLat) Box {
 	lng, south := steps(positions[0].Lng), steps(positions[0].Lat)

@@ -34,6 +34,29 @@ func (p *Plan) OutlineHolds(i int, at LngLat) bool {
 	return o.near(at.point(), rimM)
 }
 
+// DistanceWithin returns how far a valid position is outside outline i, and false if that is over a limit.
+// It is right to 5 cm, or to the outline's own width from over 100 km away.
+func (p *Plan) DistanceWithin(i int, at LngLat, limitM float64) (metres float64, isWithin bool) {
+	const stepM, farM = 0.02, 100_000
+	o, point := p.outline(i, new(room)), at.point()
+	if o.near(point, rimM) {
+		return 0, true
+	}
+	if !o.near(point, min(limitM, farM)) {
+		metres = DistanceM(at, p.positionsOf(&p.volumes[i])[0])
+		return metres, limitM > farM && metres <= limitM
+	}
+	low, high := 0.0, min(limitM, farM)
+	for high-low > stepM {
+		if middle := (low + high) / 2; o.near(point, middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return high, true
+}
+
 // OutlineHolds is the plan's method of that name, at m's cost.
 func (m *Meter) OutlineHolds(p *Plan, i int, at LngLat) bool {
 	o := m.outline(p, i, new(room))

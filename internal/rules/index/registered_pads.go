@@ -149,6 +149,18 @@ func (r *rules) inheritPads(was *rules) {
 // HasPads reports whether any provider has registered one.
 func (x *Index) HasPads() bool { return len(x.state.Load().rules.Load().pads.pads) > 0 }
 
+// PadAt returns the registered pad that holds a valid position at some height, or nil. Of several, it is the one whose middle is nearest.
+func (x *Index) PadAt(at geo.LngLat) (nearest *Pad) {
+	offM := func(pad *Pad) float64 { return geo.DistanceM(at, pad.Space.Volume(0).Center) }
+	x.state.Load().rules.Load().pads.find(geo.BoxAt(at), nil, func(pad *Pad) bool {
+		if pad.Space.OutlineHolds(0, at) && (nearest == nil || offM(pad) < offM(nearest)) {
+			nearest = pad
+		}
+		return false
+	})
+	return nearest
+}
+
 // Pads returns every registered pad, the oldest first.
 func (x *Index) Pads() []*Pad {
 	return slices.SortedFunc(slices.Values(x.state.Load().rules.Load().pads.pads), olderPad)

@@ -17,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/undone"
@@ -112,8 +111,8 @@ type Call struct {
 	unsent error
 	// after is where the lists of a refusal start.
 	after obstaclesPage
-	// arrivals are those of the routes that the request gave, by the numbers of their plans.
-	arrivals map[int][]client.Arrival
+	// routed has the plans that the request gave as routes, by their numbers.
+	routed map[int]routedPlan
 	// view is what the answer's heights are to be above, if the request says.
 	view *heights.Site
 }

@@ -146,6 +146,8 @@ var otherLateOrders = map[string]lateOrder{
 		return errOf(c.SetLogins(ctx, client.Logins{Issuer: testIssuer(), Audience: "airpact"}))
 	}),
 	"a shift, after its flight was shifted back":             after(send("PUT", "/v1/flights/f", plan(pad(0))), then(shiftBy("later", "f", 60), shiftBy("sooner", "f", -60))),
+	"a pad, after its retry was removed":                     then(registerPad, removePad),
+	"a removal of a pad, after its retry and a new one":      after(registerPad, then(removePad, registerPad)),
 	"a ground stop, after its retry was lifted":              then(putStop, liftStop),
 	"a lift of a ground stop, after its retry and a new one": after(putStop, then(liftStop, putStop)),
 	"a webhook, after its retry was deleted":                 after(allowWebhooks("127.0.0.1"), then(putWebhook, deleteWebhook)),

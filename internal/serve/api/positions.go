@@ -122,7 +122,7 @@ func (c *Call) answerReport(report *reports.Report, tracking reports.Tracking) e
 
 func resultOf(report *reports.Report, tracking reports.Tracking) *client.PositionResult {
 	e := tracking.Entry
-	result := &client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian, Doubt: tracking.Doubt}
+	result := &client.PositionResult{Conforming: tracking.Conforming, Deviation: tracking.Deviation, State: e.State.String(), Custodian: e.Custodian, Doubt: tracking.Doubt}
 	if report.GivesBack() {
 		result.Token = e.Token.String()
 	}

@@ -164,6 +164,8 @@ func (s scene) bookReversals() map[string][]reversal {
 	return map[string][]reversal{
 		"PUT /v1/subscriptions/{id}":        {{call: subscribeAt(0), reverse: unsubscribe}},
 		"DELETE /v1/subscriptions/{id}":     {{before: []try{subscribeAt(0)}, call: unsubscribe, reverse: subscribeAt(1)}, {call: unsubscribe, reverse: subscribeAt(1)}},
+		"PUT /v1/pads/{id}":                 {{call: registerPad, reverse: removePad}},
+		"DELETE /v1/pads/{id}":              {{before: []try{registerPad}, call: removePad, reverse: registerPad}, {call: removePad, reverse: registerPad}},
 		"PUT /v1/ground-stops/{id}":         {{call: putStop, reverse: liftStop}},
 		"DELETE /v1/ground-stops/{id}":      {{before: []try{putStop}, call: liftStop, reverse: putStop}},
 		"PUT /v1/webhooks/{id}":             {{before: []try{allow}, call: putWebhook, reverse: deleteWebhook}},

@@ -20,9 +20,9 @@ func TestAnIntentStaysOutOfARivalsPad(t *testing.T) {
 	earlier := one.create(r.intent(spot{}))
 	space := r.geo(spot{})
 	space.RadiusM = 30
-	require.Equal(t, index.Created, r.native(func(basis uint64) index.Command {
-		return &index.PutPad{Basis: basis, Pad: index.Pad{ID: index.ID{1}, Space: r.plan(space)}}
-	}).Outcome)
+	x := r.nodes["bravo"].machine.Index()
+	registration := x.Encode(&index.PutPad{Basis: x.Seq(), Pad: index.Pad{ID: index.ID{1}, Space: r.plan(space)}})
+	require.Equal(t, index.Created, r.apply("bravo", registration).(*index.Verdict).Outcome)
 
 	refusal := one.call(409, http.MethodPut, intents+uuid.NewString(), r.intent(spot{minute: 100}))
 	require.Contains(t, refusal.Get("message").String(), "enters pad")

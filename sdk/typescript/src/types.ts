@@ -38,6 +38,7 @@ export interface components {
         /** Conformance */
         Conformance: {
             conforming: boolean;
+            deviation?: components["schemas"]["Deviation"];
             /** @description Why the report has left the drone's earlier place blocked. */
             doubt?: string;
             /** @description The flight's, after a report with give_back, which may change it. */
@@ -68,6 +69,7 @@ export interface components {
             delay_s: number;
             /** @description The plan that was granted: 0 for the main one, 1 for the next, and so on. */
             alternative: number;
+            choice?: components["schemas"]["Choice"];
             arrivals?: components["schemas"]["Arrivals"];
             detour?: components["schemas"]["Detour"];
             way_out?: components["schemas"]["WayOut"];
@@ -185,6 +187,7 @@ export interface components {
             detour?: components["schemas"]["Detour"];
             /** @description The plan that a dry run would be granted. */
             alternative?: number;
+            choice?: components["schemas"]["Choice"];
             flags?: components["schemas"]["Flags"];
             next?: string;
         };
@@ -554,6 +557,26 @@ export interface components {
             admits?: components["schemas"]["Admits"];
         };
         /**
+         * Deviation
+         * @description How a position that is not conforming misses the volume that its drone could get into soonest. An amount that is left out was right.
+         */
+        Deviation: {
+            /** @description One or more of `place`, `height` and `time`. */
+            wrong: string[];
+            /** @description It counts from 0, in the plan as it was when the report came. */
+            volume: number;
+            /** Format: double */
+            outside_m?: number;
+            /** Format: double */
+            above_m?: number;
+            /** Format: double */
+            below_m?: number;
+            /** Format: double */
+            early_s?: number;
+            /** Format: double */
+            late_s?: number;
+        };
+        /**
          * State
          * @enum {string}
          */
@@ -576,6 +599,23 @@ export interface components {
         Assurance: "certified" | "majority";
         /** Volumes */
         Volumes: components["schemas"]["Volume"][];
+        /**
+         * Choice
+         * @description Which of a request's routes and heights was granted. It is left out for volumes, and for a detour.
+         */
+        Choice: {
+            /** @description 0 for the main one, 1 for the first of `alternatives`, and so on. */
+            route: number;
+            pad: components["schemas"]["Point"];
+            /**
+             * Format: uuid
+             * @description The registered pad in which the route begins.
+             */
+            registered_pad?: string;
+            /** @description It counts that route's `cruise_heights_m` from 0. */
+            layer: number;
+            cruise_heights_m?: number[];
+        };
         /**
          * Arrivals
          * @description When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
@@ -997,10 +1037,12 @@ export type TakeoffElevation = components['schemas']['TakeoffElevation'];
 export type GroundElevation = components['schemas']['GroundElevation'];
 export type Ground = components['schemas']['Ground'];
 export type Reservation = components['schemas']['Reservation'];
+export type Deviation = components['schemas']['Deviation'];
 export type State = components['schemas']['State'];
 export type Volume = components['schemas']['Volume'];
 export type Assurance = components['schemas']['Assurance'];
 export type Volumes = components['schemas']['Volumes'];
+export type Choice = components['schemas']['Choice'];
 export type Arrivals = components['schemas']['Arrivals'];
 export type Detour = components['schemas']['Detour'];
 export type WayOut = components['schemas']['WayOut'];

@@ -87,6 +87,22 @@ class Arrival(BaseModel):
     expected: datetime.datetime | None = None
 
 
+class Choice(BaseModel):
+    """Which of a request's routes and heights was granted. It is left out for volumes, and for
+    a detour.
+    """
+    layer: int
+    """It counts that route's `cruise_heights_m` from 0."""
+
+    pad: list[float]
+    route: int
+    """0 for the main one, 1 for the first of `alternatives`, and so on."""
+
+    cruise_heights_m: list[float] | None = None
+    registered_pad: str | None = None
+    """The registered pad in which the route begins."""
+
+
 class DetourChange(BaseModel):
     before: int
     """The first of the route's waypoints and commands that comes after the change or is removed
@@ -291,6 +307,7 @@ class Flight(BaseModel):
     token: str
     volumes: list[Volume]
     arrivals: list[Arrival] | None = None
+    choice: Choice | None = None
     details: dict[str, Any] | None = None
     details_missing: bool | None = None
     """The provider has lost the flight's details. Send them again in a change."""
@@ -374,6 +391,7 @@ class Obstacles(BaseModel):
     alternative: int | None = None
     """The plan that a dry run would be granted."""
 
+    choice: Choice | None = None
     clear_higher_m: float | None = None
     """How much higher the main route could cruise to be clear with no delay, if that was found.
     Plain volumes get none.
@@ -577,10 +595,28 @@ class Report(BaseModel):
     """Clockwise from true north."""
 
 
+class Deviation(BaseModel):
+    """How a position that is not conforming misses the volume that its drone could get into
+    soonest. An amount that is left out was right.
+    """
+    volume: int
+    """It counts from 0, in the plan as it was when the report came."""
+
+    wrong: list[str]
+    """One or more of `place`, `height` and `time`."""
+
+    above_m: float | None = None
+    below_m: float | None = None
+    early_s: float | None = None
+    late_s: float | None = None
+    outside_m: float | None = None
+
+
 class Conformance(BaseModel):
     conforming: bool
     custodian: str
     state: str
+    deviation: Deviation | None = None
     doubt: str | None = None
     """Why the report has left the drone's earlier place blocked."""
 
