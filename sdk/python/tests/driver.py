@@ -10,7 +10,17 @@ from typing import Any
 from pydantic_core import to_json
 
 from airpact import ApiError, AsyncClient, Client, OutcomeUnknown, Refused
-from airpact.types import Area, Circle, Declaration, GroundStopRequest, PadRequest, PassReport, Plan, Report, ShiftRequest
+from airpact.types import (
+    Area,
+    Circle,
+    Declaration,
+    GroundStopRequest,
+    PadRequest,
+    PassReport,
+    Plan,
+    Report,
+    ShiftRequest,
+)
 
 
 async def take(items: Any) -> Any:
