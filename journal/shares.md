@@ -48,3 +48,28 @@ The rush at a hub had a p99 of 74 ms before and 41 after, so pacing does not see
 - One command may be 8 MiB, and everyone waits while it is sent and saved. Only a smaller limit on keys and commands can end that.
 - The benchmark's dishonest leader skips its pacing, but resigns when a majority complains. One that does not has four more timeouts.
 - The seeded simulation's machine counts no work, so it does not exercise pacing.
+
+## A large provider's lane collapsed
+
+In [the first run of a nation](where-the-time-goes.md) the largest provider's writes waited seconds for the leader, whose lock was busy checking signatures. It does that only after many batches have been logged in vain, and nobody was lying.
+
+The cause came from reading, and a simulation then showed it. A provider's nodes shared one queue at the leader. A node whose batches waited there for a timeout took that for censorship, and for 5 s sent each new batch through a seat too. Those overtook the ones that waited, which were then logged in vain, used up the lane, and were sent again.
+
+My first test had six nodes send steadily, and passed: each always had a batch near the head. It takes a burst. In `TestNodesThatWaitInTheirProvidersLaneWasteNothing` a lane passes 1,000 commands a second, and six nodes keep 150 each under way for 5 s. Each cell has the commands done, those logged in vain, and the p99 in seconds, on simulated time.
+
+| | A steady leader | Its machine pauses once for 0.7 s |
+|---|---|---|
+| One queue | 3,755; 2,373; 3.9 | 3,114; 1,135; 4.6 |
+| The nodes take turns | 5,781; 0; 1.1 | 2,804; 137; 5.5, and some expired |
+| **That, and the leader drops what a relayed batch overtakes** | 5,781; 0; 1.1 | 4,880; 206; 4.5 |
+
+Both rules are the leader's alone, and change only when a batch is appended. Turns also keep one node's burst from holding up a sibling's emergency.
+
+| Not built | Why |
+|---|---|
+| The leader ignores a relayed copy of a batch that it holds | A liar could flood its own lane and relay its last batch, and honest seats would depose the leader |
+| The leader logs the earlier batches first | The same liar would get its whole flood in at once |
+| The leader tells a sender that it holds its batches, which then relays only the oldest | A lying leader could hold a node to one batch in each timeout |
+| A sender counts its siblings' progress as its own | A node whose own link to the leader is broken would not find out |
+
+**What is left:** after such a pause, a provider that fills its lane still has some commands overtaken again and again, for the 5 s of relaying. And a wary leader still checks signatures under its lock.

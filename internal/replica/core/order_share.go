@@ -8,6 +8,9 @@ package core
 // recent commands when it is appended, by what preparing it cost, and by what applying it cost.
 // Only a few commands may be between the first two, so a party gains little by turning costly at once.
 //
+// Within a party's lane its nodes take turns. So each sees its batches land while the lane moves, and
+// none takes its siblings' burst for censorship.
+//
 // Every seat keeps the same accounts. It complains of a leader whose own party overdraws
 // (election_slow.go), and relays a party's batches only at a pace that the leader never holds back.
 // So holding a flood back is never taken for censorship.
@@ -16,6 +19,7 @@ package core
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -54,7 +58,8 @@ type share struct {
 // No signature has been checked, so what one party sends never uses up another's lane.
 type lane struct {
 	from, origin string
-	held         []heldBatch
+	held         []heldBatch // by turn
+	turn         uint64      // of the last batch that left
 	bytes        int
 	unprepared   []sentBatch
 	nextAt       time.Duration
@@ -64,6 +69,8 @@ type heldBatch struct {
 	data        []byte
 	fingerprint uint64
 	commands    int
+	node        string
+	turn        uint64
 }
 
 // sentBatch is a batch that has left its lane for a place in the log, at a price for its commands.
@@ -154,7 +161,42 @@ func (od *ordering) hold(from, origin string, data []byte, patience time.Duratio
 		return
 	}
 	if commands, ok := commandsIn(data); ok {
-		l.held, l.bytes = append(l.held, heldBatch{data, sum, commands}), l.bytes+len(data)
+		l.add(heldBatch{data: data, fingerprint: sum, commands: commands, node: string(senderOf(data))})
+	}
+}
+
+// add gives a batch the turn after the last of its node's.
+func (l *lane) add(b heldBatch) {
+	b.turn = l.turn + 1
+	for _, earlier := range slices.Backward(l.held) {
+		if earlier.node == b.node {
+			b.turn = earlier.turn + 1
+			break
+		}
+	}
+	i := sort.Search(len(l.held), func(i int) bool { return l.held[i].turn > b.turn })
+	l.held, l.bytes = slices.Insert(l.held, i, b), l.bytes+len(b.data)
+}
+
+// dropOvertaken is for a batch that a seat has relayed. Those that its node had sent before it can no longer apply,
+// and their commands will come again. Only the party's own lane shows which those are, with no signature to check.
+func (in *intake) dropOvertaken(origin string, relayed heldBatch) {
+	for _, l := range in.lanes {
+		if l.from != origin || l.origin != origin {
+			continue
+		}
+		i := slices.IndexFunc(l.held, func(b heldBatch) bool { return b.fingerprint == relayed.fingerprint })
+		if i < 0 {
+			return
+		}
+		own := l.held[i]
+		l.held = slices.DeleteFunc(l.held, func(b heldBatch) bool {
+			overtaken := b.node == own.node && b.turn <= own.turn
+			if overtaken {
+				l.bytes -= len(b.data)
+			}
+			return overtaken
+		})
 	}
 }
 
@@ -193,7 +235,10 @@ func (od *ordering) release() {
 				break
 			}
 			l.nextAt = max(l.nextAt, od.now) + s.estimate(b.commands, len(b.data))
-			l.held, l.bytes = slices.Delete(l.held, 0, 1), l.bytes-len(b.data)
+			l.held, l.bytes, l.turn = slices.Delete(l.held, 0, 1), l.bytes-len(b.data), b.turn
+			if l.from != l.origin {
+				in.dropOvertaken(l.origin, b)
+			}
 			od.enqueue(l.from, l.origin, b.data, b.fingerprint, 0)
 			l.unprepared = append(l.unprepared, sentBatch{od.log.last().Index + uint64(len(in.queue)), b.commands, s.estimate(b.commands, 0)})
 		}

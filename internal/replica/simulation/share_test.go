@@ -3,12 +3,14 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -56,6 +58,56 @@ func TestAFloodWaitsAtTheLeaderWhileOthersPassIt(t *testing.T) {
 			require.Less(t, ordinary.seq, flood[300].seq)
 			require.Greater(t, flood[599].took, 2*time.Second)
 			require.Empty(t, w.judge.alarms, "holding a flood back is not censorship")
+			require.Same(t, leader, w.leader())
+		})
+	}
+}
+
+// A large provider's nodes share one lane. A node whose batches wait there for long takes that for censorship.
+// Those that it then relays overtake those that wait, all of which would be logged in vain.
+func TestNodesThatWaitInTheirProvidersLaneWasteNothing(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{0, 700 * time.Millisecond} {
+		t.Run(fmt.Sprint("the leader's machine pauses for ", pause), func(t *testing.T) {
+			w := newWorld(t, 1, shape{parties: 5, nodes: 6, roundTrip: 30 * time.Millisecond})
+			w.costs = map[uint64]time.Duration{}
+			w.startAll()
+			w.requireSeated(10 * time.Second)
+			w.requireProgress(5*time.Second, w.all)
+			leader, wasted := w.leader(), 0
+			leader.applies = func(o *ledger.Outcome) {
+				if leader.taskTakes = 0; !o.Cost.Applied {
+					wasted += o.Cost.Commands
+				}
+			}
+			party := w.followers()[0].party
+			large := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return n.party != party })
+			// The lane passes 1,000 commands a second, and each of six nodes keeps 150 under way.
+			var all []*fate
+			windows := make([][]*fate, len(large))
+			for step := range 1000 {
+				if step >= 200 && step < 205 {
+					leader.taskTakes = pause
+				}
+				for i, n := range large {
+					windows[i] = slices.DeleteFunc(windows[i], func(f *fate) bool { return f.took > 0 })
+					for range 150 - len(windows[i]) {
+						f := n.submitCostly(time.Millisecond)
+						windows[i], all = append(windows[i], f), append(all, f)
+					}
+				}
+				w.run(5 * time.Millisecond)
+			}
+			w.run(3 * time.Second)
+			var waits []time.Duration
+			for _, f := range all {
+				waits = append(waits, f.took)
+			}
+			slices.Sort(waits)
+			t.Log(len(all), "commands,", wasted, "in vain; waits:", waits[0], waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+			require.Positive(t, waits[0])
+			require.Greater(t, len(all), 4500)
+			require.Less(t, wasted, len(all)/10)
 			require.Same(t, leader, w.leader())
 		})
 	}
