@@ -21,7 +21,7 @@ import (
 
 func initCommand() *cobra.Command {
 	cmd := parentCommand("init", "Set up a pool across machines",
-		initProviderCommand(), initCharterCommand(), initJoinCommand(), initTestPoolCommand())
+		initProviderCommand(), initCharterCommand(), initJoinCommand(), initSecretsCommand(), initTestPoolCommand())
 	cmd.Long = `Set up a pool across machines. No provider's private key leaves that provider.
 
   1. Each provider runs 'init provider' and publishes the card.json that it makes.

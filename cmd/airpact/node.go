@@ -39,6 +39,7 @@ It takes a renewed certificate by itself, and ignores SIGHUP.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
+	flags.StringVar(&options.Settings, "settings", "", "a folder with the node's keys and settings, which it only reads; --dir then has only what it writes")
 	flags.StringVar(&levelName, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&options.Zone, "zone", "", "the physical id of this machine's zone, such as use1-az1 (default: the one in node.json)")
 	flags.StringVar(&options.PprofAddr, "pprof", "", "serve Go's profiles at this loopback address")

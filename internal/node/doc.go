@@ -13,6 +13,7 @@
 //
 //   - One process at a time runs a folder. folder.go names what is in it.
 //   - An empty data folder founds nothing, since it may have lost a log (founding.go).
+//   - Settings that are given apart from the folder are only read, and no node runs while they ask for a founding (given.go).
 //   - A node takes part only under the key that its charter lists (keys.go).
 //   - A node that waits for its disk or its key says so, and proposes nothing (full.go, renewal.go).
 //   - A node whose pool has been left for a successor never runs again (succession.go).

@@ -31,13 +31,17 @@ func WriteGenesis(dir string, charters Charters) error {
 	if err != nil {
 		return err
 	}
+	return writeGenesis(dir, config, charters, replica.Found)
+}
+
+func writeGenesis(dir string, config *Config, charters Charters, found func(dir, group string, first *replica.Roster) error) error {
 	if charters.Present.Version == charters.First.Version {
-		if err := replica.Found(filepath.Join(dir, IndexDir), IndexGroup(charters.First.Pool), IndexRoster(charters.First)); err != nil {
+		if err := found(filepath.Join(dir, IndexDir), IndexGroup(charters.First.Pool), IndexRoster(charters.First)); err != nil {
 			return err
 		}
 	}
 	group, first := bookOrigin(charters.First, config, charters.Present.BookOf(config.Provider))
-	return replica.Found(filepath.Join(dir, BookDir), group, first)
+	return found(filepath.Join(dir, BookDir), group, first)
 }
 
 // NoteEarlierBook tells a node that has never run that its provider has had a book before.
@@ -45,10 +49,7 @@ func WriteGenesis(dir string, charters Charters) error {
 func NoteEarlierBook(dir string) error { return durable.WriteFile(within(dir, earlierBookFile), nil) }
 
 // replacesABook reports whether the provider has had a book before the one that is open.
-func (n *node) replacesABook() bool {
-	_, err := os.Stat(n.path(earlierBookFile))
-	return n.bookGeneration > 0 || !errors.Is(err, os.ErrNotExist)
-}
+func (n *node) replacesABook() bool { return n.bookGeneration > 0 || exists(n.path(earlierBookFile)) }
 
 // bookOrigin returns the group and the first roster of a book, which is nil for its provider's first.
 func bookOrigin(pool *charter.Charter, config *Config, book *charter.Book) (group string, first *replica.Roster) {

@@ -107,7 +107,7 @@ func (n *node) standIn(why string, alarms []replica.Alarm) http.Handler {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(n.vitals(stopped, stopped))
 	log := client.LogStatus{Waiting: why}
-	refusal := "this node waits for its new key"
+	refusal := "this node waits for " + why
 	for _, alarm := range alarms {
 		log.Alarms, refusal = append(log.Alarms, client.Alarm{Kind: alarm.Kind, Message: why}), "this node's disk is full or failing"
 	}

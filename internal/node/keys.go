@@ -63,8 +63,15 @@ func NextKey(path string) (ed25519.PublicKey, error) {
 // ListedKey returns the key at path, which must be the one that the charter
 // lists. If the charter lists its successor, it first completes the rotation.
 func ListedKey(path string, listed ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	return listedKey(path, listed, false)
+}
+
+func listedKey(path string, listed ed25519.PublicKey, isReadOnly bool) (ed25519.PrivateKey, error) {
 	next, nextErr := ReadKey(path + NextSuffix)
 	if nextErr == nil && listed.Equal(next.Public()) {
+		if isReadOnly {
+			return next, nil
+		}
 		return next, durable.Rename(path+NextSuffix, path)
 	}
 	key, err := ReadKey(path)

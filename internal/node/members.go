@@ -3,8 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -162,10 +162,11 @@ func (n *node) followCharter(ctx context.Context) {
 // readSavedCharter notices a charter that an administrator put in the folder: a
 // node whose key was replaced can be cut off before the log has told it so.
 func (n *node) readSavedCharter() {
-	if _, err := os.Stat(filepath.Join(n.options.Dir, KeyFile+NextSuffix)); err != nil {
+	next, err := ReadKey(n.options.given(KeyFile + NextSuffix))
+	if errors.Is(err, os.ErrNotExist) || n.key.Equal(next) || n.options.takeCharters() != nil {
 		return
 	}
-	c, err := ReadCharter(filepath.Join(n.options.Dir, CharterFile))
+	c, err := ReadCharter(n.path(CharterFile))
 	if err == nil && c.Pool == n.charters.First.Pool && c.Version > n.charters.Present.Version {
 		n.adopt(c)
 		n.indexLog.SetSaved(IndexRoster(c))

@@ -29,9 +29,11 @@ import (
 
 // identify reads the charters, and the key that they list for this node.
 func (n *node) identify() (err error) {
-	n.charters, err = ReadCharters(n.options.Dir)
+	if err = n.options.takeCharters(); err == nil {
+		n.charters, err = ReadCharters(n.options.Dir)
+	}
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Dir)
+		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Settings)
 	} else if err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (n *node) identify() (err error) {
 	if err := ledger.CheckZone(n.zone()); err != nil {
 		return err
 	}
-	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
+	if n.key, err = listedKey(n.options.given(KeyFile), listed.Key, n.options.isReadOnly()); err != nil {
 		return err
 	}
 	return durable.MkdirAll(n.path(DataDir), 0o700)

@@ -44,8 +44,10 @@ var errNewKey = errors.New("the charter lists a new key for this node")
 
 // Options are a node's settings for one run.
 type Options struct {
-	Dir    string
-	Logger *slog.Logger
+	Dir string
+	// Settings is where its keys and settings are; by default Dir. If that is another folder, the node only reads it.
+	Settings string
+	Logger   *slog.Logger
 	// Zone, if set, stands in for the one in node.json.
 	Zone string
 	// TrustDisk, AcceptLoss and Blame are an administrator's decisions. Each ends a wait that has
@@ -132,7 +134,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
 		return err
 	}
-	config, err := ReadConfig(options.Dir)
+	if options.Settings, err = filepath.Abs(cmp.Or(options.Settings, options.Dir)); err != nil {
+		return err
+	}
+	config, err := options.readConfig()
 	if err != nil {
 		return err
 	}
@@ -169,7 +174,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer stopTraces()
 	var certificate *servedCertificate
 	if config.TLSCert != "" {
-		certificate = &servedCertificate{certFile: within(options.Dir, config.TLSCert), keyFile: within(options.Dir, config.TLSKey)}
+		certificate = &servedCertificate{certFile: options.given(config.TLSCert), keyFile: options.given(config.TLSKey)}
 		if _, err := certificate.read(); err != nil {
 			return err
 		}
@@ -181,7 +186,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1), unsaved: unsaved{},
 		}
 		switch err := n.live(ctx); {
-		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
+		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain), errors.Is(err, errFounded):
 			log.Info("restarting", "why", err)
 			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
 			diskFailed = errors.Is(err, errRoomAgain)
@@ -217,6 +222,9 @@ func (n *node) live(ctx context.Context) error {
 func (n *node) work(ctx context.Context) error {
 	ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
+	if n.options.asksForFounding() {
+		return n.awaitFounding(ctx)
+	}
 	if err := n.identify(); err != nil {
 		return err
 	}

@@ -28,16 +28,12 @@ func (b checkedBook) Status() replica.Status {
 // saveCredential replaces a rotated credential in node.json by its successor's
 // hash, so that the old one stays dead even if every copy of the book is lost.
 func (n *node) saveCredential(role, hash string) {
-	config, err := ReadConfig(n.options.Dir)
-	if err == nil {
-		*config.Credentials.ByRole()[role] = hash
-		err = config.Write(n.options.Dir)
-	}
-	if err != nil {
+	credential := n.config.Credentials.ByRole()[role]
+	if err := n.options.saveRotation(role, *credential, hash); err != nil {
 		n.log.Warn("cannot remove a rotated credential from "+ConfigFile+"; it no longer works all the same", "role", role, "error", err)
 		return
 	}
-	*n.config.Credentials.ByRole()[role] = hash // The next life starts from it.
+	*credential = hash // The next life starts from it.
 }
 
 // hideCredentials replaces the credentials that a node.json has in clear by their hashes.

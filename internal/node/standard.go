@@ -11,7 +11,7 @@ import (
 
 // serveStandard adds the ASTM F3548 API to routes.
 func (n *node) serveStandard(routes *api.Server, metrics prometheus.Registerer) error {
-	tokens, err := token.ReadSource(n.config.Provider, n.path(token.ServerFile), n.path(token.KeyFile))
+	tokens, err := token.ReadSource(n.config.Provider, n.options.given(token.ServerFile), n.options.given(token.KeyFile))
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ func ReadEnded(folders ...string) (Ended, error) {
 	return ended, nil
 }
 
+// EndedFiles are those that Ended.Write may leave.
+var EndedFiles = []string{revokedFile, suspendedFile, suspendedSumFile}
+
 // Write gives them to the folder of a node that has yet to start.
 func (e Ended) Write(folder string) error {
 	revocations, err := OpenRevocations(folder)

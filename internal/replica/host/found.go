@@ -11,6 +11,9 @@ import (
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
+// ErrHoldsLog is why Found leaves a folder as it is.
+var ErrHoldsLog = errors.New("already holds a log")
+
 // Found writes a genesis record into a folder that holds no log, which lets its
 // node help to found the log with that origin.
 func Found(fs vfs.FS, dir string, origin uint64) (err error) {
@@ -20,7 +23,7 @@ func Found(fs vfs.FS, dir string, origin uint64) (err error) {
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	if _, last := store.Bounds(); last > 0 {
-		return fmt.Errorf("%s already holds a log", dir)
+		return fmt.Errorf("%s %w", dir, ErrHoldsLog)
 	}
 	return store.Append(ledger.Encode(core.Genesis(origin)), nil, true)
 }

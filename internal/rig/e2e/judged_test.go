@@ -43,13 +43,13 @@ func startJudgedLoad(t *testing.T, p *pool.Pool, leftOut ...string) *judgedLoad 
 		if slices.Contains(leftOut, provider.ID) {
 			continue
 		}
-		connections := new(http.Transport)
+		connections := &http.Transport{TLSClientConfig: provider.TLS()}
 		t.Cleanup(connections.CloseIdleConnections)
 		c, err := client.New(client.Config{
 			URLs: provider.URLs(), Token: provider.Credentials.Operator,
 			OnAttempt: func(_ context.Context, a client.Attempt) { load.retries.Add(int64(min(a.Number-1, 1))) },
 			Transport: load.recorder.Transport(connections, func(r *http.Request) check.Caller {
-				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names["http://"+r.URL.Host]}
+				return check.Caller{Provider: provider.ID, Operator: "operator", Node: names[r.URL.Scheme+"://"+r.URL.Host]}
 			}),
 		})
 		require.NoError(t, err)
