@@ -239,7 +239,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | Page | Subject | Status |
 |---|---|---|
 | [on-call](on-call.md) | Ways back from the ordinary disasters | In force |
-| [read-only-settings](read-only-settings.md) | A node can run from settings that it only reads | Set aside |
+| [read-only-settings](read-only-settings.md) | A node can run from settings that it only reads | In force |
+| [helm-chart](helm-chart.md) | Each node has a StatefulSet, and only evictions replace a pod | In force |
 | [version-gate](version-gate.md) | Releases run side by side until the providers sign a gate | In force |
 | [one-home-for-each-question](one-home-for-each-question.md) | Old rules, and the branch of the log, each have one place in the code | Lost |
 | [recorded-logs](recorded-logs.md) | Recorded logs notice a changed rule | In force |

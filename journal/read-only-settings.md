@@ -1,6 +1,6 @@
 # Settings are given apart, and the folder keeps its layout
 
-> Not in force. This was built in 0e65078e, which was [set aside](work-set-aside.md), and is yet to be carried over.
+> In force. It was first built in 0e65078e, which was [set aside](work-set-aside.md). [The chart](helm-chart.md) has a page of its own.
 
 ## The problem
 
@@ -32,6 +32,12 @@ The book decides which credentials work, and the charter which keys, so an old S
 
 ## No marks
 
-A pod's `/dev/shm` is new each time. Mounting the host's would keep the mark, but needs a privilege that restricted clusters refuse. A mark on a volume would be restored with it. The guess was that going without would need a new rule. It needed none, since a pod's start is a reboot, and those [end by themselves](safe-return.md). The manual has the times. It does need all pods to start together, and to reach each other before they are ready. Kubernetes does neither by default, so a test holds the chart to both.
+A pod's `/dev/shm` is new each time. Mounting the host's would keep the mark, but needs a privilege that restricted clusters refuse. A mark on a volume would be restored with it. The guess was that going without would need a new rule. It needed none, since a pod's start is a reboot, and those [end by themselves](safe-return.md). The manual has the times. It does need all pods to start together, and to reach each other before they are ready. Kubernetes does neither by default, and the chart does both.
 
-Marks were never removed from a host: a machine that ran the tests had about 53,000 files in `/dev/shm`. A node now removes those of nodes whose folders have gone, as it starts and stops. A folder that has only lost `data/` keeps its marks, since they expose an old copy that is put there later. Removing the link to a node's last mark would have let a mark at an earlier path count again, so a move now removes that one. For the same reason, a node is never swept once a copy of it has run beside it. Marks from earlier releases stay until a reboot.
+## What changed as it was carried over
+
+- **Files that a new node inherits.** The commands now leave notices, revocations, suspensions and `replaces-a-book` in a new node's folder. Without them a restore could have revived a revoked credential. A new `--dir` copies them from the settings once, and the first charter is written last, as the sign that this is done.
+- **A founding that is killed half way** met its own first log at the next start, and stopped for good. It now passes over a log that is there.
+- **A note of rotations** has each hash that the node has held, and not only those that the settings had when it was written.
+- **`--override` was dropped.** It let the chart's values replace fields of `node.json`, so a node had two sources of settings, and `add-node` knew only one.
+- **The sweeping of old marks** from `/dev/shm` was not carried over.

@@ -191,5 +191,7 @@ func TestAControlPlaneTakesTheChartAndNeverStopsASecondNode(t *testing.T) {
 
 	release("second")
 	_, said = c.start(deployDir+"/roll", "corvid")
-	await("the roll ends", 2, func(ready map[string]string) bool { return allRun("second")(ready) && strings.Contains(said(), "up to date") })
+	await("the roll ends", 2, func(ready map[string]string) bool {
+		return allRun("second")(ready) && strings.Contains(said(), "up to date")
+	})
 }
