@@ -69,7 +69,10 @@ func (cu *catchUp) beatCheckpoint() {
 		cu.election.distrustLeaderFor(uncosignedFor)
 	}
 	idle := cu.Notary.Trusted && cu.log.last().Index == k.proposedIndex
-	if !cu.leading() || idle || !cu.every(&k.proposedAt, checkpointEvery) {
+	if !cu.leading() || idle || cu.seating.holdsUpCheckpoint(k.proposedAt+checkpointEvery) {
+		return
+	}
+	if !cu.every(&k.proposedAt, checkpointEvery) {
 		return
 	}
 	data := ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{Previous: k.cosigned}})

@@ -151,7 +151,8 @@ func (cm *commitRule) doubt(party string, index uint64) bool {
 // movesAfter lists the moves that start in this log after an index.
 func (cm *commitRule) movesAfter(kept uint64) (moves []*wire.Doubt) {
 	for _, index := range cm.log.seatChangesAfter(kept) {
-		if party, _ := cm.known.Find(ledger.ClaimIn(cm.log.at(index)).GetNode()); party != nil {
+		e := cm.log.at(index)
+		if party, _ := cm.known.Find(ledger.ClaimIn(e).GetNode()); party != nil && ledger.AnnouncedIn(e) == "" {
 			moves = append(moves, &wire.Doubt{Party: party.ID, Index: index})
 		}
 	}

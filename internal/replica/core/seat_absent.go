@@ -8,9 +8,9 @@ package core
 // The danger is that one of them does hold a seat, by a move which the disks that answer
 // have forgotten. Two rules see to it that some sound disk remembers:
 //
-//   - A move is committed only once more seats of other parties hold it than may lose their disks.
-//     The old holder does not count, since it becomes a mirror, and any mirror may lose its disk.
-//     A claim is void if too few of those seats are left to hold it (ledger.Seats.After).
+//   - A move is committed only once more seats of other parties hold it, or its announcement
+//     (seat_announce.go), than may lose their disks. The old holder does not count, since it becomes a mirror,
+//     and any mirror may lose its disk. A claim is void if too few of those seats are left to hold it (ledger.Seats.After).
 //   - A seat that has applied the end of another gives it no vote, and a recovery does not
 //     go without a node that any voter still counts as seated. So no vote that a recovering
 //     seat has forgotten can elect a node that the recovery went without.

@@ -148,6 +148,16 @@ func (st *seating) inherits(holder *peer) bool {
 	return st.offers(holder, st.Notary.Node) && st.mayInherit() && st.mayClaim()
 }
 
+// yieldsFor is how much longer this node waits to claim a dead or stopping seat. If the
+// pool could then not lose its zone, a sibling in another gets a turn of this length first.
+func (st *seating) yieldsFor(turn time.Duration) time.Duration {
+	seats, holder := len(st.view.Seats.Current), st.view.Seats.OfParty(st.peers.party).Node
+	if st.Zone == "" || st.Zone == st.zoneOf(holder) || seats-st.seatsIn(st.Zone) > ledger.Majority(seats) {
+		return 0
+	}
+	return turn
+}
+
 func (st *seating) describePlacement(p *peer, s *wire.Status) {
 	s.Zone, s.Heir, s.HeirAt = st.Zone, st.placement.heir, st.placement.heirAt
 	s.MayInherit = p.party == st.peers.party && st.mayInherit()

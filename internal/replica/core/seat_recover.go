@@ -70,15 +70,15 @@ func (st *seating) beatRecovery() {
 	st.advanceRecovery()
 }
 
-// seatNodes lists the nodes that hold a seat, or will if this log is committed.
+// seatNodes lists the nodes that hold a seat, or will if this log is committed, or may in a longer one (seat_announce.go).
 func (st *seating) seatNodes() (nodes []string) {
 	for _, seat := range st.view.Seats.All() {
 		nodes = append(nodes, seat.Node)
 	}
-	return slices.DeleteFunc(append(nodes, st.claimants()...), func(node string) bool { return node == "" }) // a vacant seat
+	return slices.DeleteFunc(slices.Concat(nodes, st.claimants(), st.view.Heirs), func(node string) bool { return node == "" }) // a vacant seat
 }
 
-// claimants lists the nodes whose claims are in the log and not yet applied.
+// claimants lists the nodes whose claims or announcements are in the log and not yet applied.
 func (st *seating) claimants() (nodes []string) {
 	for _, index := range st.log.seatChangesAfter(st.view.Applied.Index) {
 		if claim := ledger.ClaimIn(st.log.at(index)); claim != nil {

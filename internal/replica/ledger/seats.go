@@ -9,6 +9,7 @@ package ledger
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -177,6 +178,20 @@ func ClaimIn(e *Entry) *wire.Claim {
 		return nil
 	}
 	return claim
+}
+
+// noSeats is the Seats.At of no seats, so a claim that follows it is void.
+const noSeats = math.MaxUint64
+
+// Announcement returns a void claim, which only says that a node's true one may follow.
+func Announcement(node string) []byte { return Encode(&wire.Claim{Node: node, SeatsAt: noSeats}) }
+
+// AnnouncedIn returns the node that a KindSeats entry announces, or "".
+func AnnouncedIn(e *Entry) string {
+	if claim := ClaimIn(e); claim.GetSeatsAt() == noSeats {
+		return claim.Node
+	}
+	return ""
 }
 
 // MayVacate reports whether a seat may be vacated: one at a time, and only where a

@@ -71,7 +71,7 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 		}
 		return out
 	}
-	l.applied, l.recent = PointOf(cert.Point), slices.Clone(state.Chains)
+	l.applied, l.recent, l.heirs = PointOf(cert.Point), slices.Clone(state.Chains), nil
 	l.terms, l.signedTerms = termsOf(head), len(state.Terms)
 	l.setSeats(&Seats{Current: decode(state.Seats), Outgoing: decode(state.Outgoing), At: state.SeatsAt})
 	l.sessionsMu.Lock()

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -90,15 +89,6 @@ func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 		n.crash(false)
 	}
 	known.Issue(t, w.serves(rest[3]), "12 nodes of 15 wait for %s", rest[3].status().Waiting)
-}
-
-func TestKnownIssueTwoSeatsThatDieAsAThirdHandsOverStopThePool(t *testing.T) {
-	w := newPool(t, 1, fifteen)
-	rest := w.followers()
-	rest[0].do((*core.Core).Leave)
-	require.True(t, w.runUntil(time.Second, func() bool { return w.leader().status().Moving }))
-	powerOff(rest[1:3])
-	known.Issue(t, w.serves(rest[3]), "13 nodes of 15 wait for %s", rest[3].status().Waiting)
 }
 
 // The last snapshot has two signatures, and one of those keys is now void. Nobody can sign another without a majority of seats.

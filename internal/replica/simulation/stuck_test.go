@@ -11,8 +11,11 @@ import (
 )
 
 // A leaving seat keeps the leader in place, and its move needs a seat that has just rebooted.
+// From pool version 6 an announcement keeps such a move out of the log, so the pool is in version 5.
 func TestASeatRecoversPastALeaderThatCanCommitNothing(t *testing.T) {
-	w := newPool(t, 1, five)
+	s := five
+	s.version = 5
+	w := newPool(t, 1, s)
 	leader, rest := w.leader(), w.followers()
 	w.stopParty(rest[0].party)
 	w.run(longSilence)

@@ -17,6 +17,10 @@
  *   TWO_PROVIDERS  a recovery goes without mirrors of two providers
  *   ANY_NODE       it goes without one provider even if that has a seat
  *   WITNESS        a sibling syncs all that a seat acknowledges, and is heard in its place
+ *   ANNOUNCED UNHEEDED  a recovery pays no heed to announcements
+ *   ANNOUNCED TWO_TOLD  only two other providers hold one
+ * ANNOUNCED alone is the rule as built. A seat may then help to commit the entry that gives it away, if three other
+ * providers' seats hold an announcement of its heir (seat_announce.go). Each remembers that until its log grows.
  * WITNESS is safe together with COUNT_WITNESSES, under which a provider with any older disk
  * is one of the two that may be harmed. That is a smaller budget than the pool promises.
  */
@@ -32,6 +36,12 @@
 
 short seats[ENTRIES + 1]; /* the nodes with a seat, after each entry */
 byte log[10], answered, moved;
+short told[10]; /* the heirs that have been announced at the end of each node's log */
+#ifdef TWO_TOLD
+#define TOLD 2
+#else
+#define TOLD 3
+#endif
 
 inline oneOf(v, last) {
 	v = 0;
@@ -42,7 +52,7 @@ inline oneOf(v, last) {
 }
 
 active proctype pool() {
-	byte mover, to, holders, n, back, floor;
+	byte mover, to, holders, hearers, n, back, floor;
 	short seated, harmed, away, needed;
 	seats[0] = 341; /* the even nodes */
 
@@ -54,8 +64,19 @@ active proctype pool() {
 			oneOf(holders, 31);
 			seated = 0;
 			for (n : 0 .. 4) { seated = seated | (in(holders, n) -> seats[answered] & nodesOf(n) : 0) }
+#ifdef ANNOUNCED
+			oneOf(hearers, 31);
+			hearers = (mover < 5 && to < 2 && in(holders, mover) && providers(seated) == 3 && !in(hearers, mover) && count(hearers) == TOLD -> hearers : 0);
+			for (n : 0 .. 4) { hearers = (in(hearers, n) && (seats[answered] & nodesOf(n)) == 0 -> 0 : hearers) }
+			for (n : 0 .. 9) {
+				if
+				:: in(hearers, n / 2) && in(seats[answered], n) -> told[n] = bit(2 * mover + to); log[n] = answered
+				:: else
+				fi
+			}
+#endif
 #ifndef OWN_MOVE
-			seated = (mover < 5 -> seated & ~nodesOf(mover) : seated);
+			seated = (mover < 5 && hearers == 0 -> seated & ~nodesOf(mover) : seated);
 #endif
 			if
 			:: providers(seated) == 3 && (mover == 5 || to < 2 || providers(seats[answered]) == 5) ->
@@ -69,7 +90,10 @@ active proctype pool() {
 #ifndef BARE_VACANCY
 				/* The four that sign for a vacancy hold the last move. */
 				for (n : 0 .. 9) {
-					log[n] = (mover < 5 && to == 2 && n / 2 != mover && in(seats[answered], n) && log[n] < moved -> moved : log[n])
+					if
+					:: mover < 5 && to == 2 && n / 2 != mover && in(seats[answered], n) && log[n] < moved -> log[n] = moved; told[n] = 0
+					:: else
+					fi
 				}
 #endif
 				answered++;
@@ -77,30 +101,34 @@ active proctype pool() {
 #ifdef WITNESS
 				for (n : 0 .. 4) { seated = seated | (seated & nodesOf(n) -> nodesOf(n) : 0) }
 #endif
-				for (n : 0 .. 9) { log[n] = (in(seated, n) -> answered : log[n]) }
+				for (n : 0 .. 9) { log[n] = (in(seated, n) -> answered : log[n]); told[n] = (in(seated, n) -> 0 : told[n]) }
 			:: else
 			fi;
-			mover = 0; to = 0; holders = 0; seated = 0; n = 0
+			mover = 0; to = 0; holders = 0; hearers = 0; seated = 0; n = 0
 		}
 	:: answered > 0 -> break
 	od;
 
 	/*
 	 * A loss needs a floor, here called back, that is below the last answer. So each node that holds
-	 * more is harmed or away. No other node needs to be either, and the recovering seat holds at most back.
+	 * more is harmed or away. No other node needs to be either, unless it holds an announcement,
+	 * and the recovering seat holds at most back.
 	 */
 	atomic {
 		oneOf(back, answered - 1);
 		for (n : 0 .. 9) {
 			if
-			:: log[n] > back -> harmed = harmed | bit(n); log[n] = back
-			:: log[n] > back -> away = away | bit(n)
-			:: else
+			:: log[n] > back || told[n] -> harmed = harmed | bit(n); log[n] = (log[n] > back -> back : log[n]); told[n] = 0
+			:: log[n] > back || told[n] -> away = away | bit(n); told[n] = 0
+			:: log[n] <= back
 			fi
 		}
 		/* It needs the seats of its own log, and of each later one that it hears of. */
 		for (n : 0 .. 9) { floor = (!in(away, n) && log[n] > floor -> log[n] : floor) }
 		needed = seats[floor];
+#ifndef UNHEEDED
+		for (n : 0 .. 9) { needed = needed | told[n] }
+#endif
 #ifdef ANY_NODE
 		needed = 0;
 #endif

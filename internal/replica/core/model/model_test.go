@@ -94,10 +94,11 @@ func requireVerdicts(t *testing.T, file string, safe, broken []string) {
 func TestARecoveryMayGoWithoutOneProvidersMirrors(t *testing.T) {
 	effort.NeedsFull(t)
 	safe := []string{"ENTRIES=3", "WITNESS COUNT_WITNESSES"}
+	broken := []string{"OWN_MOVE", "BARE_VACANCY ENTRIES=3", "TWO_PROVIDERS ENTRIES=3", "ANY_NODE", "WITNESS", "ANNOUNCED UNHEEDED", "ANNOUNCED TWO_TOLD"}
 	if effort.Long() {
-		safe = append(safe, "ENTRIES=4")
+		safe = append(safe, "ENTRIES=4", "ANNOUNCED ENTRIES=3")
 	}
-	requireVerdicts(t, "absent.pml", safe, []string{"OWN_MOVE", "BARE_VACANCY ENTRIES=3", "TWO_PROVIDERS ENTRIES=3", "ANY_NODE", "WITNESS"})
+	requireVerdicts(t, "absent.pml", safe, broken)
 }
 
 func TestSiblingsMayVouchForACleanStop(t *testing.T) {
@@ -111,7 +112,7 @@ func TestSiblingsMayVouchForACleanStop(t *testing.T) {
 
 func TestASeatMayMoveWhileLeadersChange(t *testing.T) {
 	effort.NeedsLong(t)
-	requireVerdicts(t, "move.pml", []string{"LEADERS=2"}, []string{"ONE_WITNESS", "NO_WORD", "NO_LIMIT"})
+	requireVerdicts(t, "move.pml", []string{"LEADERS=2", "ANNOUNCED"}, []string{"ONE_WITNESS", "NO_WORD", "NO_LIMIT", "ANNOUNCED LATE"})
 }
 
 func TestARecoveryMayGoWithoutADepartedSeat(t *testing.T) {

@@ -16,6 +16,10 @@
  *   ONE_WITNESS  C stands in as a witness without holding the move, as a retired node once did
  *   NO_WORD      the new seats end a move alone, although no peer calls that committed
  *   NO_LIMIT     seats that have not applied a move count past its end
+ *   ANNOUNCED LATE  a move counts as announced although another entry, perhaps a checkpoint, came between
+ *
+ * Under ANNOUNCED, B and C hold an announcement of HEIR from before the first entry (seat_announce.go), so the first leader's
+ * first entry may start the move with no witness. Each forgets it with its disk, or on applying any entry.
  */
 
 #ifndef LEADERS
@@ -38,7 +42,7 @@ Log log[LEADERS + 1];
 byte chosen[ENTRIES + 1];
 /* By node. A point is a leader and an index in one number, so points compare as Raft's logs do. */
 byte term[4], held[4], commit[4], floor[4], leads[4];
-bool lost[4], harmed, ended;
+bool lost[4], told[4], harmed, ended;
 hidden byte i, k, set, top, seated;
 
 #define point(l, index) (8 * (l) + (index))
@@ -51,7 +55,14 @@ hidden byte i, k, set, top, seated;
 #define majority(n, s) ((applied(n, end) || oldSeats(s)) && (!applied(n, start) || newSeats(s)))
 #define says(m, n, index) (commit[m] >= index && of(m).by[index] == of(n).by[index])
 #define word(n, at) (says(0, n, of(n).at) || says(1, n, of(n).at) || says(2, n, of(n).at) || says(3, n, of(n).at))
-#define seatNodes(n) ((applied(n, end) -> 6 : 7) | (holds(n, start) -> 8 : 0))
+#define seatNodes(n) ((applied(n, end) -> 6 : 7) | (holds(n, start) || told[n] && commit[n] == 0 -> 8 : 0))
+#ifdef LATE
+#define announced(n) (of(n).by[of(n).start] == 1)
+#elif defined(ANNOUNCED)
+#define announced(n) (of(n).start == 1 && of(n).by[1] == 1)
+#else
+#define announced(n) false
+#endif
 
 inline commitTo(n, index) {
 	for (i : 1 .. index) {
@@ -110,7 +121,7 @@ inline count(n, index) {
 #else
 	top = (acked(B, n) < acked(C, n) -> acked(B, n) : acked(C, n));
 #endif
-	k = k && (applied(n, start) || !holds(n, start) || index < of(n).start || top >= of(n).start || word(n, start));
+	k = k && (applied(n, start) || !holds(n, start) || index < of(n).start || top >= of(n).start || word(n, start) || announced(n));
 	if
 	:: k && of(n).by[index] == held[n] / 8 -> commitTo(n, index)
 	:: else
@@ -150,7 +161,10 @@ active proctype pool() {
 	byte n, a, b;
 	atomic { /* B and C are alike, so one of two leads first. */
 		oneOf(n, OLD, B);
-		leads[n] = 1; held[n] = point(1, 0); term[OLD] = 2; term[B] = 2; term[C] = 2; n = 0
+		leads[n] = 1; held[n] = point(1, 0); term[OLD] = 2; term[B] = 2; term[C] = 2; n = 0;
+#ifdef ANNOUNCED
+		told[B] = true; told[C] = true
+#endif
 	}
 	do
 	:: atomic {
@@ -190,7 +204,7 @@ active proctype pool() {
 			harmed = harmed || !(n == OLD && ended);
 			oneOf(a, 0, last(n));
 			held[n] = point(of(n).by[a], a); term[n] = held[n] / 8 * 2;
-			commit[n] = (commit[n] < a -> commit[n] : a); leads[n] = 0; floor[n] = 0; lost[n] = true
+			commit[n] = (commit[n] < a -> commit[n] : a); leads[n] = 0; floor[n] = 0; lost[n] = true; told[n] = false
 		:: lost[n] && seat(n) ->
 			if
 			:: a = 0
