@@ -54,6 +54,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [damaged-disks](damaged-disks.md) | A damaged log is mended, and not thrown away | In force |
 | [full-disks-and-upgrades](full-disks-and-upgrades.md) | The first trials of full disks and of upgrades | Record |
 | [zones](zones.md) | Seats spread over zones, and a provider does not vote through two nodes | In force |
+| [announced-heirs](announced-heirs.md) | An heir is announced before its claim, so that a handover cannot hold up a bare majority | In force |
 | [every-seat-answers](every-seat-answers.md) | A recovery hears from every seat | In force |
 | [eight-stalled-seeds](eight-stalled-seeds.md) | Why eight seeds of the long simulation stalled | Record |
 | [deleting-notices](deleting-notices.md) | The notices of pool version 4 are gone, and 89deb96 is kept apart | In force |

@@ -78,6 +78,7 @@ So the manual asks for physical ids.
 - **The zone is in `node.json`, and not in the charter.** There it would need a gate, and be no truer.
 - **It goes in every status.** Sending it once a second saves a small allocation, but a seat would then count a new holder in no zone until the next one came, and could send a third seat after it.
 - **An offer does not say `leaving`,** which would make both siblings claim.
+- **A sibling that would crowd its zone claims a dead or stopping seat later than one that would not.** The first design left those claims alone, and let placement mend the spread. But the four seats in the fuller zones each have one sibling that crowds a zone and one that does not, so a restart left the pool exposed for no reason, and for a minute if it came twice.
 - **A pool of two does not spread.** Either seat's loss stops it, so two zones are two chances.
 - **The alarm ends with its cause,** where others stay for ten minutes. It says what is so now, and is evidence of nothing.
 - **A benchmark's own pool starts spread,** each provider one zone further on. Waiting for placement would add 10 s to every run. On any other pool it waits until no seat means to move.

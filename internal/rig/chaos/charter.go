@@ -121,5 +121,5 @@ func (c *cluster) enrolAgain(ctx context.Context, m *pool.Member, n *pool.Node) 
 func placeOf(n *pool.Node) (pool.Place, error) {
 	api, apiErr := netip.ParseAddrPort(strings.TrimPrefix(n.URL, "http://"))
 	peers, peersErr := netip.ParseAddrPort(n.PeerAddr)
-	return pool.Place{Name: n.Name, Host: api.Addr().String(), APIPort: int(api.Port()), PeerPort: int(peers.Port())}, errors.Join(apiErr, peersErr)
+	return pool.Place{Name: n.Name, Host: api.Addr().String(), APIPort: int(api.Port()), PeerPort: int(peers.Port()), Zone: n.Zone()}, errors.Join(apiErr, peersErr)
 }

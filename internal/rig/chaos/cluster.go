@@ -71,6 +71,9 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 		network: link.New(), journal: j, seed: config.Seed,
 		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){}, backups: map[string][]byte{},
 	}
+	if config.draws("zone") { // The other faults' scripts expect seats to stay where they are.
+		config.Pool.Zones = pool.ZonesInOrder
+	}
 	if config.Binary == "" {
 		c.pool, err = pool.Create(withFarPolygon(config.Pool))
 	} else {
@@ -378,7 +381,7 @@ func (c *cluster) inspect(ctx context.Context) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
 			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter" && c.mayHaveDropped(n, alarm.Message)
 			liars := c.liar != "" && (alarm.Party == c.liar || followsFork)
-			if alarm.Kind != "disk" && alarm.Kind != "clock" && !liars {
+			if !slices.Contains([]string{"disk", "clock", "zones"}, alarm.Kind) && !liars {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)
 			}
 		}

@@ -72,6 +72,7 @@ func namedKinds() []kind {
 	return []kind{
 		{"standby", (*cluster).moveToStandbyAndBack, untouchedPool},
 		{"bare-charter", (*cluster).governBareMajority, untouchedPool},
+		{"zone", (*cluster).loseZone, untouchedPool},
 	}
 }
 

@@ -48,6 +48,16 @@ func TestChaosWhileABareMajorityChangesTheCharter(t *testing.T) {
 	require.Positive(t, result.Faults, "%v", result)
 }
 
+func TestChaosAsZonesAreLost(t *testing.T) {
+	effort.NeedsLong(t)
+	result, err := chaos.Run(t.Context(), chaos.Config{
+		Seed: 1, Duration: 30 * time.Second, Faults: []string{"zone"}, Scenario: "peak", Scale: 0.002, Binary: binary(t), Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	require.True(t, result.OK(), "%v", result)
+	require.Positive(t, result.Faults, "%v", result)
+}
+
 func TestChaosOnStandbyMachines(t *testing.T) {
 	effort.NeedsLong(t)
 	result, err := chaos.Run(t.Context(), chaos.Config{

@@ -46,6 +46,8 @@ func Scenarios() []Scenario {
 		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
 		{"aloft", "drones fly late, stray, re-plan and report badly, while rivals ask for their places", usual, setUpMishaps, nil},
 		{"failover", "the leader's whole provider is killed", usual, nil, peakClasses},
+		{"zone", "the nodes of the leader's zone, one at each provider, fall silent for good", usual, nil, peakClasses},
+		{"frozen-node", "a mirror freezes, and then a seat, while their providers' clients go on", usual, nil, peakClasses},
 		{"frozen", "the leader's provider freezes, and then the next leader's", usual, nil, peakClasses},
 		{"slow", "the leader's provider slows to a round trip of 160 ms", usual, nil, peakClasses},
 		{"starved", "the leader's provider runs for a tenth of the time", usual, nil, peakClasses},

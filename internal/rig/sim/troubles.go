@@ -4,6 +4,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,6 +68,43 @@ func addFreezes(l *Load, t Target) {
 	}
 }
 
+// addZoneLoss freezes every node of the leader's zone, since machines that are gone close no connection, and kills them 2 s on.
+func addZoneLoss(l *Load, t Target) {
+	l.tasks = append(l.tasks, func(ctx context.Context, start time.Time) {
+		leader := l.leaderAt(ctx, t.Local, start.Add(l.config.Duration/2))
+		if leader == nil {
+			return
+		}
+		if leader.Zone() == "" {
+			l.notes.time("finding the leader's zone", time.Now(), "the pool", errors.New("it names none: give the providers three nodes or more"))
+			return
+		}
+		lost := slices.DeleteFunc(slices.Clone(t.Local.Nodes), func(n *pool.Node) bool { return n.Zone() != leader.Zone() })
+		each(lost, (*pool.Node).Pause)
+		l.config.sayf("lost %s, with %d nodes and the leader %s, at %.1f s", leader.Zone(), len(lost), leader.Name, time.Since(start).Seconds())
+		pause(ctx, 2*time.Second)
+		each(lost, (*pool.Node).Kill)
+	})
+}
+
+// addFrozenNodes freezes a mirror for 3 s, and later a seat that does not lead. Their providers stay in the classes.
+func addFrozenNodes(l *Load, t Target) {
+	l.tasks = append(l.tasks, func(ctx context.Context, start time.Time) {
+		for i, role := range []string{"mirror", "seat"} {
+			leader := l.leaderAt(ctx, t.Local, start.Add(l.config.Duration*time.Duration(1+2*i)/5))
+			at := slices.IndexFunc(t.Local.Nodes, func(n *pool.Node) bool { return n != leader && votes(ctx, n) == (role == "seat") })
+			if leader == nil || at < 0 {
+				continue
+			}
+			n := t.Local.Nodes[at]
+			n.Pause()
+			l.config.sayf("froze the %s %s, at %.1f s", role, n.Name, time.Since(start).Seconds())
+			pause(ctx, 3*time.Second)
+			n.Resume()
+		}
+	})
+}
+
 // addRolling stops and starts each node, the next once the last is ready, spread over the run.
 func addRolling(l *Load, t Target) {
 	l.tasks = append(l.tasks, func(ctx context.Context, start time.Time) {
@@ -91,5 +129,6 @@ func addRolling(l *Load, t Target) {
 // troubles are the scenarios that act on a local pool.
 var troubles = map[string]func(*Load, Target){
 	"slow": addSlowLinks, "starved": addStarving, "frozen": addFreezes, "rolling": addRolling, "empty": addEmptyReturn,
+	"zone": addZoneLoss, "frozen-node": addFrozenNodes,
 	"handshakes": addHandshakes, "restart": func(l *Load, t Target) { l.addRestarts(t.Local) },
 }
