@@ -61,9 +61,12 @@ func TestARecoveryWaitsForAnHeirThatWasOnlyAnnounced(t *testing.T) {
 	holder, heir := rest[0], w.byName[rest[0].party+"1"]
 	unaware := slices.Concat(w.nodesOf(rest[2].party), w.nodesOf(rest[3].party))
 	onSeatsEntry(leader, func(e *ledger.Entry) {
-		if ledger.AnnouncedIn(e) == "" {
-			w.groups(allBut(w.all, unaware...))
+		if ledger.AnnouncedIn(e) != "" {
+			leader.taskTakes = 200 * time.Millisecond // The others apply it meanwhile, and store that they have.
+			return
 		}
+		leader.taskTakes = 0
+		w.groups(allBut(w.all, unaware...))
 	})
 	holder.do((*core.Core).Leave)
 	require.True(t, w.seats(3*time.Second, heir), "a bare majority ends the move")
