@@ -54,6 +54,22 @@ func onSeatsEntry(leader *node, do func(*ledger.Entry)) {
 	}
 }
 
+// Two seats answer, and are slow to store anything. The other three commit the announcement, and must go no further.
+func TestAClaimWaitsUntilEnoughSeatsHoldItsAnnouncement(t *testing.T) {
+	w := newPatientPool(t, 1, five)
+	rest := w.followers()
+	for _, n := range rest[2:] {
+		n.syncTakes = 2 * time.Second
+		w.byName[n.party+"1"].crash(false)
+	}
+	w.run(6 * time.Second)
+	leader := w.leader()
+	holder := allBut([]*node{rest[0], rest[1]}, leader)[0]
+	holder.do((*core.Core).Leave)
+	require.True(t, w.runUntil(time.Second, func() bool { return len(leader.host.Ledger.View().Heirs) > 0 }))
+	require.False(t, w.seats(time.Second, w.byName[holder.party+"1"]))
+}
+
 // The heir has the last answers. The only other sound disks have its announcement, and not its claim.
 func TestARecoveryWaitsForAnHeirThatWasOnlyAnnounced(t *testing.T) {
 	w := newPatientPool(t, 1, five)

@@ -137,7 +137,7 @@ func TestNoSeatIsOfferedWhileItCannotSeeTheLogCertified(t *testing.T) {
 	w, seat, _ := oneOffer(t)
 	offers := w.offers()
 	for _, n := range w.followers()[1:3] {
-		n.diskUntil = w.now + time.Hour
+		n.syncTakes = 2 * time.Second
 		for _, sibling := range allBut(w.nodesOf(n.party), n) {
 			sibling.crash(false)
 		}

@@ -128,6 +128,21 @@ func TestASeatGoesToASiblingThatCrowdsNoZone(t *testing.T) {
 	}
 }
 
+// Each mirror last asked its rivals while its seat was away, and may have left a probe open.
+func TestMirrorsLeaveASilentSeatAsQuicklyTheSecondTime(t *testing.T) {
+	t.Parallel()
+	for _, away := range moments() {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			w := newPatientPool(t, 1, shape{parties: 3, nodes: 3, roundTrip: 30 * time.Millisecond})
+			seat := w.followers()[0]
+			seat.pausedUntil = w.now + 300*time.Millisecond + away
+			w.run(4 * time.Second)
+			seat.crash(true)
+			w.requireProgress(1500*time.Millisecond, w.nodesOf(seat.party))
+		})
+	}
+}
+
 // upsetZone loses a zone for a while, often just as a seat is offered or leaves.
 func (x *nemesis) upsetZone() {
 	if x.percent(50) {
