@@ -136,11 +136,12 @@ func TestNoSeatIsOfferedWhileItCannotSeeTheLogCertified(t *testing.T) {
 	t.Parallel()
 	w, seat, _ := oneOffer(t)
 	offers := w.offers()
-	for _, n := range w.followers()[1:3] {
-		n.syncTakes = 2 * time.Second
-		for _, sibling := range allBut(w.nodesOf(n.party), n) {
-			sibling.crash(false)
+	unacknowledging := w.followers()[1:3]
+	seat.hears = func(from *node, env *wire.Envelope) bool {
+		if s := env.Status; s != nil {
+			s.Certified, s.Acked = 0, s.Acked && !slices.Contains(unacknowledging, from)
 		}
+		return true
 	}
 	w.run(spreadsWithin)
 	require.Less(t, seat.status().Certified, seat.status().Commit)
