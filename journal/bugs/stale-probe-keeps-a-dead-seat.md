@@ -6,4 +6,6 @@
 
 **The first guess** was that the mirror had fallen out of the others' logs, since it ended by fetching a snapshot. That was only the result.
 
-**Fix.** A node forgets its probe of a peer when it begins to ask that peer again. `TestMirrorsLeaveASilentSeatAsQuicklyTheSecondTime` failed in 6 of its 11 cases without that. Every earlier test had lost a seat only once.
+**The first fix** forgot the probe whenever a node began to ask a peer again. On a link of 2 Mbit/s a node that catches up changes whom it asks all the time, and then never learned that the link was slow: 16 seeds of 16 failed, against 1 before.
+
+**Fix.** It forgets only a probe that is older than the longest round trip. `TestMirrorsLeaveASilentSeatAsQuicklyTheSecondTime` failed in 6 of its 11 cases without that. Every earlier test had lost a seat only once.
