@@ -16,7 +16,7 @@ import (
 
 // moments returns times all through a handover, from before its claim until after its end.
 func moments() (all []time.Duration) {
-	for at := time.Duration(0); at < 330*time.Millisecond; at += effort.Pick[time.Duration](110, 30, 5) * time.Millisecond {
+	for at := time.Duration(0); at < 330*time.Millisecond; at += time.Duration(effort.Pick(110, 30, 5)) * time.Millisecond {
 		all = append(all, at)
 	}
 	return all
