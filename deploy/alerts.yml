@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the pool's present"
 
+      - alert: AirpactNoTimeDaemon
+        expr: airpact_clock_synced == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No time daemon vouches for the clock of {{ $labels.instance }}"
+
       - alert: AirpactQuota
         expr: max by (job, quota) (airpact_quota_used_ratio) > 0.8
         for: 5m

@@ -73,6 +73,7 @@ tests:
       - {series: 'airpact_mesh_drops_total{instance="n1",reason="unreachable"}', values: 0+60x30}
       - {series: 'airpact_disk_free_bytes{instance="n1"}', values: 100000000000-100000000x30}
       - {series: 'airpact_clock_ahead_seconds{instance="n1"}', values: -10+0x30}
+      - {series: 'airpact_clock_synced{instance="n1"}', values: 0+0x30}
       - {series: 'airpact_pool_time_gap_seconds{instance="n1"}', values: 3600+0x30}
       - {series: 'airpact_quota_used_ratio{instance="n1",quota="hazards"}', values: 0.9+0x30}
     promql_expr_test:
@@ -88,6 +89,7 @@ tests:
           - {labels: '{alertname="AirpactLagging"}', value: 1}
           - {labels: '{alertname="AirpactMeshDrops"}', value: 1}
           - {labels: '{alertname="AirpactNodeDown"}', value: 1}
+          - {labels: '{alertname="AirpactNoTimeDaemon"}', value: 1}
           - {labels: '{alertname="AirpactPoolTime"}', value: 1}
           - {labels: '{alertname="AirpactProviderDown"}', value: 1}
           - {labels: '{alertname="AirpactQuota"}', value: 1}

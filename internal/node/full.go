@@ -130,6 +130,6 @@ func (n *node) standIn(why string, alarms []replica.Alarm) http.Handler {
 func (n *node) vitals(index, book func() replica.Status) vitals.Collector {
 	return vitals.Collector{
 		Version: Version(), Provider: n.config.Provider, Node: n.config.Name, Dir: n.path(DataDir),
-		Logs: map[string]func() replica.Status{"index": index, "book": book}, Index: n.index, Now: n.now,
+		Logs: map[string]func() replica.Status{"index": index, "book": book}, Index: n.index, Now: n.now, Synced: n.clockIsSynced,
 	}
 }

@@ -95,10 +95,10 @@ func newWatched(t *testing.T, providers, nodes int) *pool.Pool {
 	return newPool(t, pool.Options{Nodes: nodes, Regions: pool.Larkmoor()[:providers]})
 }
 
-// requireQuiet waits until no alert would fire, but for that of the disk, which other programs share.
+// requireQuiet waits until no alert would fire, but for those of the machine's disk and time daemon, which no test controls.
 func (w watcher) requireQuiet() {
 	w.t.Helper()
-	others := strings.Replace(strings.Join(named(w.t, alertRules, `alert: (\w+)`), "|"), "AirpactDiskFilling", "none", 1)
+	others := regexp.MustCompile("AirpactDiskFilling|AirpactNoTimeDaemon").ReplaceAllString(strings.Join(named(w.t, alertRules, `alert: (\w+)`), "|"), "none")
 	eventually(w.t, "no alert", func() error { return judgeAlerts(w.t, samples(w.t, w.node), samples(w.t, w.node), others, 0) })
 }
 

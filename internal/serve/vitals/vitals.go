@@ -33,6 +33,7 @@ var (
 	seatSlow       = describe("log_seat_slow", "Whether a seat's disk or link is slow.", "log", "party")
 	charterVersion = describe("charter_version", "The version of the charter in force.")
 	clockAhead     = describe("clock_ahead_seconds", "The node's clock minus the pool's present, which trails by about a quarter of a second.")
+	clockSynced    = describe("clock_synced", "Whether the kernel has a time daemon's word that the clock is within 2 s.")
 	timeGap        = describe("pool_time_gap_seconds", "A majority's clocks minus pool time: above zero while a jump is disputed, below while pool time stands still.")
 	volumes        = describe("live_volumes", "Volumes in the index, by their owner.", "owner")
 	quotaUsed      = describe("quota_used_ratio", "The share of a quota that the node's provider uses.", "quota")
@@ -48,6 +49,8 @@ type Collector struct {
 	// Index and Now are nil while the node has no index.
 	Index *index.Index
 	Now   func() time.Time
+	// Synced says that a time daemon vouches for the clock. It may be nil.
+	Synced func() bool
 }
 
 // Describe names nothing, since which series exist depends on the node's state.
@@ -61,6 +64,9 @@ func (c Collector) Collect(metrics chan<- prometheus.Metric) {
 	if unix.Statfs(c.Dir, &disk) == nil {
 		out.set(diskFree, float64(disk.Bavail)*float64(disk.Bsize))
 		out.set(diskSize, float64(disk.Blocks)*float64(disk.Bsize))
+	}
+	if c.Synced != nil {
+		out.flag(clockSynced, c.Synced())
 	}
 	for name, status := range c.Logs {
 		out.log(name, status())
