@@ -146,6 +146,24 @@ func TestKnownIssueAProviderThatWasAwayForMinutesNeedsThreeOthers(t *testing.T) 
 	known.Issue(t, w.serves(w.all[0]), "three providers wait for %s", w.all[0].status().Waiting)
 }
 
+// The administrators of the two that are down need only the copies of their folders.
+func TestEmptyNodesOfTheAbsentPairLetAProviderTakeBackItsVacantSeat(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.stopParty("c")
+	w.run(15 * time.Second)
+	require.Empty(t, w.leader().seats().OfParty("c").Node)
+	w.stopParty("d")
+	w.stopParty("e")
+	w.startParty("c")
+	for _, n := range w.pick("d e") {
+		require.False(t, w.serves(w.all[0]), "before %s starts", n.name)
+		n.wipe()
+		n.start()
+	}
+	w.requireWhole()
+}
+
 func TestThreeSoundSeatsClearFlightsWhateverBecomesOfTheOtherNodes(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(*world){

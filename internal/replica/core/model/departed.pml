@@ -15,6 +15,9 @@
  *   COUNT_SELF   a node that has applied its own departure still counts itself
  *   HEARSAY      a seat goes without the node before its own log has the departure
  *   TWO_LEAVE    it goes without two departed seats
+ *   TWO_STEPS    a leaver counts for commits until its seat is dropped, and a recovery still goes without it
+ *
+ * With TWO_STEPS and AWAIT, a recovery hears the leaver, which is safe but waits for a provider that may be dead.
  */
 
 #ifndef SEATS
@@ -28,6 +31,19 @@
 #define departs(n) ((n) >= SEATS - 2)
 #else
 #define departs(n) ((n) == SEATS - 1)
+#endif
+
+#ifdef TWO_STEPS
+#define COUNT_PAST
+#define COUNT_SELF
+#define counts(n) true
+#else
+#define counts(n) (n == me || !(applied[me] && departs(n)))
+#endif
+#ifdef AWAIT
+#define heard(n) true
+#else
+#define heard(n) (!departs(n))
 #endif
 
 byte log[SEATS], commit[SEATS], answered;
@@ -53,7 +69,7 @@ active proctype pool() {
 			:: commit[me] >= LEAVES -> applied[me] = true
 			:: commit[me] < log[me] ->
 				for (n : 0 .. SEATS - 1) {
-					holders = holders + (log[n] > commit[me] && (n == me || !(applied[me] && departs(n))) -> 1 : 0)
+					holders = holders + (log[n] > commit[me] && counts(n) -> 1 : 0)
 				}
 				bare = holders >= MAJORITY;
 #ifndef COUNT_PAST
@@ -79,7 +95,7 @@ active proctype pool() {
 			:: !departs(n) && harmed < (SEATS - 1) / 2 -> harmed++; log[n] = 0; applied[n] = false
 			:: true
 			fi;
-			floor = (!departs(n) && log[n] > floor -> log[n] : floor)
+			floor = (heard(n) && log[n] > floor -> log[n] : floor)
 		}
 		oneOf(me, SEATS - 1);
 #ifdef HEARSAY

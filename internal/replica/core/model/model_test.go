@@ -117,7 +117,8 @@ func TestASeatMayMoveWhileLeadersChange(t *testing.T) {
 
 func TestARecoveryMayGoWithoutADepartedSeat(t *testing.T) {
 	effort.NeedsFull(t)
-	requireVerdicts(t, "departed.pml", []string{"SEATS=3", "SEATS=4", "SEATS=5"}, []string{"COUNT_PAST", "COUNT_SELF", "HEARSAY", "TWO_LEAVE"})
+	requireVerdicts(t, "departed.pml", []string{"SEATS=3", "SEATS=4", "SEATS=5", "TWO_STEPS AWAIT SEATS=3"},
+		[]string{"COUNT_PAST", "COUNT_SELF", "HEARSAY", "TWO_LEAVE", "TWO_STEPS", "TWO_STEPS SEATS=3"})
 }
 
 func TestEveryMajorityTurnsAwayAMachineThatWasLeftBehind(t *testing.T) {
@@ -130,7 +131,7 @@ func TestRebootedSeatsMayCountTheirDisksLate(t *testing.T) {
 	requireVerdicts(t, "late.pml", []string{"AS_BUILT"}, []string{"ANY_TERM", "ANY_END"})
 }
 
-func TestOnlyHardwareLetsFourResumeSoonAfterTheFifthHasGone(t *testing.T) {
+func TestOnlyAnOutsideWitnessLetsFourResumeSoonAfterTheFifthHasGone(t *testing.T) {
 	effort.NeedsFull(t)
-	requireVerdicts(t, "away.pml", []string{"COUNTER"}, []string{"WAIT", "VACATE", "NOTE", "LEVEL"})
+	requireVerdicts(t, "away.pml", []string{"COUNTER", "FOURTH"}, []string{"WAIT", "VACATE", "NOTE", "LEVEL", "FOLDER"})
 }
