@@ -56,6 +56,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [zones](zones.md) | Seats spread over zones, and a provider does not vote through two nodes | In force |
 | [announced-heirs](announced-heirs.md) | An heir is announced before its claim, so that a handover cannot hold up a bare majority | In force |
 | [every-seat-answers](every-seat-answers.md) | A recovery hears from every seat | In force |
+| [stops-that-stay](stops-that-stay.md) | Vacant seats, departures, a removed liar and time daemons: four designs that were not safe | Record |
 | [eight-stalled-seeds](eight-stalled-seeds.md) | Why eight seeds of the long simulation stalled | Record |
 | [deleting-notices](deleting-notices.md) | The notices of pool version 4 are gone, and 89deb96 is kept apart | In force |
 
@@ -71,6 +72,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [forgetful-providers](forgetful-providers.md) | Certifying beside a liar and a lost disk | In force |
 | [removals-on-a-bare-majority](removals-on-a-bare-majority.md) | A pool that removes too many dead providers forfeits `certified` | In force |
 | [two-notices](two-notices.md) | It takes two providers' notices to stop a pool | In force |
+| [fallback-snapshot](fallback-snapshot.md) | A node keeps its last certified snapshot, to leave a fork's losing branch | In force |
 | [undone-answers](undone-answers.md) | Operators are told when a `majority` answer is undone | In force |
 | [undone-charters](undone-charters.md) | An undone change of the charter is proposed again | In force |
 | [receipts-and-audit](receipts-and-audit.md) | Receipts, and the audit of a log | In force |

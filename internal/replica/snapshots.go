@@ -27,6 +27,7 @@ const (
 func (u *run) keep(t task) error {
 	var save func() error
 	if t.cosigned != nil {
+		u.host.NoteCertified(t.certified)
 		save = u.host.Cosigned(t.cosigned)
 	} else if t.saveIdle {
 		save = u.host.SaveIdle()

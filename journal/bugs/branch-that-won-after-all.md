@@ -8,10 +8,10 @@
 
 **Fix.** It heeds a commit that its own log of a later term holds: `returnedTo`.
 
-**What remains.** With a liar's vote, one honest seat can open a term that no rival stores. If the rest go on until they have snapshots, and the power then fails, each takes that seat's log as its floor. To follow it they would have to give up their disks on one rival's word, which a liar could use to discard certified entries. So they wait until that seat starts with an empty log.
+**What remained.** With a liar's vote, one honest seat can open a term that no rival stores. If the rest go on until they have snapshots, and the power then fails, each takes that seat's log as its floor. To follow it they would have to give up their disks on one rival's word, which a liar could use to discard certified entries. So they waited until that seat started with an empty log. They now [fall back to a certified snapshot](../fallback-snapshot.md).
 
 **Cost.** None.
 
-**Test.** `TestANodeCountsAgainOnABranchThatItLeftOnceALaterTermBuildsOnThat`, and `TestKnownIssueAForkAndAPowerCutLeaveALeaderThatNobodyCanFollow`.
+**Test.** `TestANodeCountsAgainOnABranchThatItLeftOnceALaterTermBuildsOnThat`, and `TestSeatsGoBackPastTheirSnapshotsForTheOnlyOneThatCanLead`.
 
 The simulation was itself wrong in one schedule of forks. It asked a node for a snapshot just after that node had set its disk aside, and took "no snapshot" for a fault. It now allows that answer from such a node, until the node has caught up.

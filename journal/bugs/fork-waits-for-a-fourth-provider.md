@@ -1,6 +1,6 @@
 # A fork whose liar falls silent can wait for a fourth provider
 
-**Found by.** An independent reading of 89deb96. This is open.
+**Found by.** An independent reading of 89deb96. It is fixed for forks of up to 512 MiB of log.
 
 **How it showed.** A liar forked the pool into pairs and fell silent, and one honest provider was down. After forks of up to 4 s, the other three resumed in 36 simulated runs of 40. In the rest, the lone seat of one branch led, and the pair of the other could not follow it.
 
@@ -17,6 +17,4 @@ But the pair cannot tell that leader from a liar, with two honest providers down
 
 So one provider's word emptied two rivals' disks, which is beyond the budget that `certified` rests on, and its silence then stopped the other four. That is worse than the wait, and was withdrawn. No test of the simulation had caught it, so a next attempt should begin with this run.
 
-**A fix left to try.** Keep the last certified snapshot, and all the log since, so that going back loses nothing. That grows without limit on a bare majority, and changes what is stored. It was not built. A fourth provider's return ends the wait.
-
-**Test.** `TestKnownIssueAForkWhoseLiarFallsSilentWaitsForAFourthProvider`.
+**Fix.** A node [keeps its last certified snapshot](../fallback-snapshot.md), and the log since, so that going back loses nothing.

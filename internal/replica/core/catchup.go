@@ -28,9 +28,10 @@ import (
 
 type catchUp struct {
 	*Core
-	checkpoint checkpoints
-	restored   uint64       // the snapshot that the machine started from
-	leftFor    ledger.Point // the commit for which this node last undid entries
+	checkpoint  checkpoints
+	restored    uint64       // the snapshot that the machine started from
+	hasFallback bool         // the disk has a certified snapshot before that one
+	leftFor     ledger.Point // the commit for which this node last undid entries
 
 	source                   *peer           // whom this node follows, or nil
 	sourceBoot               uint64          // the start of the source that it began to follow

@@ -301,6 +301,6 @@ func (cu *catchUp) keepCosigned(cert *wire.Certificate, signers []string) {
 func (cu *catchUp) offerToSave() {
 	k := &cu.checkpoint
 	if k.unsaved && k.cosigned.Point.Index <= cu.writer.written { // a snapshot must not overtake the log
-		cu.out.Cosigned, k.unsaved = k.cosigned, false
+		cu.out.Cosigned, cu.out.Certified, k.unsaved = k.cosigned, cu.certified, false
 	}
 }

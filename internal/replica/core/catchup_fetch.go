@@ -152,7 +152,7 @@ func (cu *catchUp) onFetched(view *ledger.View, err error) {
 	for _, p := range cu.peers.list {
 		p.clash = clash{}
 	}
-	cu.restored = at.Index
+	cu.restored, cu.hasFallback = at.Index, false
 	cu.commits.skipTo(at.Index)
 	cu.advanced()
 	cu.order.missedEntries()

@@ -31,7 +31,9 @@ import (
 type Resume struct {
 	// Discard asks to set the disk aside first, and start again from nothing.
 	Discard bool
-	Cause   Alarm
+	// FallBack asks to start from the certified snapshot that the disk has kept.
+	FallBack bool
+	Cause    Alarm
 
 	state   *wire.State  // what the node had promised, if its entries were undone
 	leftFor ledger.Point // the commit that it gave way to, or only the term
@@ -130,8 +132,8 @@ func (cu *catchUp) onOtherHistory(p *peer, at uint64) {
 
 // giveWay undoes this node's uncertified entries, if another branch has won.
 func (cu *catchUp) giveWay(p *peer) {
-	// A node can go back only as far as its snapshot. If it is there already, that must go too.
-	atSnapshot, leader := cu.commit <= cu.restored, cu.election.leader
+	// A node can go back only as far as its snapshot, and then its fallback. If it is there already, that must go too.
+	atSnapshot, leader := cu.commit <= cu.restored && !cu.hasFallback, cu.election.leader
 	if winner, found := cu.winner(); found {
 		cu.undo(winner, atSnapshot)
 		return
@@ -183,7 +185,7 @@ func (cu *catchUp) undo(leftFor ledger.Point, discard bool) {
 		cu.commits.doubtEveryMove()
 	}
 	r := &Resume{Discard: discard, Cause: cause, state: cu.state(), leftFor: leftFor, gaveUp: max(cu.log.last().Term, cu.seating.recovery.gaveUp)}
-	r.state.Member = cu.member
+	r.state.Member, r.FallBack = cu.member, !discard && cu.commit <= cu.restored
 	if cu.log.last().Before(cu.seating.recovery.floor) {
 		r.floor = cu.seating.recovery.floor
 	}

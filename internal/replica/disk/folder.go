@@ -14,6 +14,7 @@ import (
 const (
 	lockName      = "LOCK"
 	snapshotName  = "snapshot"
+	fallbackName  = "fallback"
 	segmentPrefix = "log-"
 	draftSuffix   = ".tmp"
 	partialName   = "partial"

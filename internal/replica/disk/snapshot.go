@@ -115,6 +115,10 @@ func (s *Store) publish(draft string, index uint64, files []File) error {
 	if stale || err != nil {
 		return err
 	}
+	neededAfter, err := s.keepFallback(index)
+	if err != nil {
+		return s.fail(err)
+	}
 	free := holdSpace(s.fs, s.path(snapshotName))
 	s.naming.Lock()
 	err = s.fs.Rename(s.path(draft), s.path(snapshotName))
@@ -128,7 +132,7 @@ func (s *Store) publish(draft string, index uint64, files []File) error {
 	}
 	s.mu.Lock()
 	s.snapshotIndex, s.files = index, files
-	needless := append(s.compact(index, s.options.KeepBytes), s.dropCondemned(index)...)
+	needless := append(s.compact(neededAfter, s.options.KeepBytes), s.dropCondemned(index)...)
 	s.mu.Unlock()
 	return s.fail(s.removeSegments(needless))
 }

@@ -64,15 +64,18 @@ type Options struct {
 	// KeepBytes is how much log stays before a snapshot, so that a peer that is
 	// a little behind needs no snapshot. The default is 32 MiB.
 	KeepBytes int
+	// FallbackBytes is the most log that stays for the sake of a fallback (fallback.go). With 0, none is kept.
+	FallbackBytes int
 	// ReadFiles has Open check and mend the content of the files that the snapshot names.
 	ReadFiles bool
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
-		SegmentBytes: min(cmp.Or(o.SegmentBytes, 16<<20), maxRecordBytes),
-		KeepBytes:    cmp.Or(o.KeepBytes, 32<<20),
-		ReadFiles:    o.ReadFiles,
+		SegmentBytes:  min(cmp.Or(o.SegmentBytes, 16<<20), maxRecordBytes),
+		KeepBytes:     cmp.Or(o.KeepBytes, 32<<20),
+		FallbackBytes: o.FallbackBytes,
+		ReadFiles:     o.ReadFiles,
 	}
 }
 
@@ -102,6 +105,8 @@ type Store struct {
 	mu sync.Mutex
 	contents
 	snapshotIndex uint64   // 0 if none; at least first-1
+	fallback      *uint64  // the index of that snapshot, or nil
+	certified     uint64   // as last noted
 	files         []File   // that the snapshot names
 	mended        []string // by Open, and not yet reported
 	drafts        int      // snapshots begun, to name their files
@@ -181,10 +186,15 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 func (s *Store) Outweighs(from uint64, sizeBytes int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return from <= s.snapshotIndex && s.outweighs(from, sizeBytes)
+}
+
+// outweighs reports whether the log from an entry on is larger than some size. It needs mu.
+func (s *Store) outweighs(from uint64, sizeBytes int64) bool {
 	for i := len(s.runs) - 1; i >= 0 && s.runs[i].first >= from && sizeBytes >= 0; i-- {
 		sizeBytes -= int64(s.runs[i].sizeBytes)
 	}
-	return from <= s.snapshotIndex && sizeBytes < 0
+	return sizeBytes < 0
 }
 
 // ReadBack returns entries that end at through, newest first, until it has more

@@ -42,6 +42,8 @@ type Config struct {
 	Rand    *rand.Rand // used only by Open
 	// SnapshotBytes is the least amount of log between snapshots.
 	SnapshotBytes int
+	// Resume is what the run before this one asked for, or nil.
+	Resume *core.Resume
 }
 
 // Host is an open disk and the ledger rebuilt from it. Write belongs to one
@@ -84,6 +86,11 @@ func Open(cfg Config) (*Host, core.Boot, error) {
 }
 
 func (h *Host) boot() (boot core.Boot, err error) {
+	if h.Resume != nil && h.Resume.FallBack {
+		if err := h.store.FallBack(); err != nil {
+			return boot, err
+		}
+	}
 	boot.State, boot.Lacking, err = h.proveState()
 	boot.Damaged = h.store.Damaged()
 	if err != nil {
@@ -112,6 +119,7 @@ func (h *Host) boot() (boot core.Boot, err error) {
 	if len(stored) > 0 && stored[0].Chain != at.Chain {
 		return boot, h.store.Restart(at.Index)
 	}
+	boot.HasFallback = h.store.HasFallback()
 	err = Replay(h.store, at, func(e *ledger.Entry) error {
 		boot.Entries = append(boot.Entries, e)
 		return nil
@@ -191,7 +199,8 @@ const maxRecordEntries = 4096
 // Read returns stored entries for a follower, or none if they are gone, damaged
 // or too many, in which case the follower takes a snapshot instead.
 func (h *Host) Read(r core.Read) []*ledger.Entry {
-	if r.Choose && h.store.Outweighs(r.From, max(int64(h.SnapshotBytes)/2, 2*h.saver.lastBytes.Load())) {
+	chooses := r.Choose || h.store.HasFallback() // The log that a fallback keeps is far more than any peer should replay.
+	if chooses && h.store.Outweighs(r.From, max(int64(h.SnapshotBytes)/2, 2*h.saver.lastBytes.Load())) {
 		return nil
 	}
 	stored, err := h.store.Read(r.From, r.MaxBytes)

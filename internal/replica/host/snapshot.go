@@ -127,6 +127,9 @@ func (h *Host) capture() *capture {
 	return c
 }
 
+// NoteCertified takes the last entry that is certified, before Cosigned.
+func (h *Host) NoteCertified(index uint64) { h.store.NoteCertified(index) }
+
 // Cosigned takes a checkpoint that a majority signed. If a snapshot waits for
 // it, it returns the slow work of saving that, to be run on any goroutine.
 func (h *Host) Cosigned(cert *wire.Certificate) (save func() error) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // The heir takes its seat on one branch, gives way to the other, and is then needed by a later term of the first.
@@ -35,7 +34,7 @@ func TestANodeCountsAgainOnABranchThatItLeftOnceALaterTermBuildsOnThat(t *testin
 // openAlone returns a pool after a power cut, in which one honest seat alone has opened a later term, on a liar's vote.
 // The rest have gone on in the earlier term, and have snapshots of that.
 func openAlone(t *testing.T) (x *twins, lone *node) {
-	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * ms})
+	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * ms, fallbackBytes: wholeFallback})
 	rest := w.followers()
 	x = newTwins(w, w.leader().party, 2)
 	w.groups(slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:]))
@@ -55,14 +54,48 @@ func openAlone(t *testing.T) (x *twins, lone *node) {
 	return x, lone
 }
 
-// Each recovery takes the lone seat's log as its floor, so no other can lead. To follow it the rest would
-// have to give up their whole disks on one rival's word.
-func TestKnownIssueAForkAndAPowerCutLeaveALeaderThatNobodyCanFollow(t *testing.T) {
+// wholeFallback is what a real node keeps.
+const wholeFallback = 512 << 20
+
+// forkPastSnapshots has a liar serve each pair of the rest, until all have snapshots of their own branches.
+func forkPastSnapshots(t *testing.T, seed uint64, fallbackBytes int) (x *twins, rest []*node) {
+	w := newPatientPool(t, seed, shape{parties: 5, nodes: 1, roundTrip: 30 * ms, fallbackBytes: fallbackBytes})
+	rest = w.followers()
+	x = newTwins(w, w.leader().party, 2)
+	x.groups(slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:]))
+	w.startAll()
+	w.compacting()
+	return x, rest
+}
+
+// Each recovery takes the lone seat's log as its floor, so no other can lead.
+func TestSeatsGoBackPastTheirSnapshotsForTheOnlyOneThatCanLead(t *testing.T) {
 	effort.NeedsFull(t)
 	x, lone := openAlone(t)
-	served, waiting := x.serves(lone), lone.status().Waiting
-	lone.wipe()
-	lone.start()
+	require.True(t, x.serves(lone), x.describe())
 	x.requireOneHistory(0)
-	known.Issue(t, served, "all five run, and wait for %s", waiting)
+}
+
+func TestThreeProvidersEndAForkWhoseLiarFallsSilent(t *testing.T) {
+	effort.NeedsFull(t)
+	effort.EachSeed(t, 3, func(t *testing.T, seed uint64) {
+		x, rest := forkPastSnapshots(t, seed, wholeFallback)
+		x.groups(rest[:3])
+		x.requireProgress(30*time.Second, rest[:3])
+		x.requireOneHistory(len(x.copies))
+	})
+}
+
+// To the pair, the leader that they go back for may be the liar, beside two honest providers that are down.
+func TestSeatsThatGoBackOnOneLeadersWordLoseNothingIfItFallsSilent(t *testing.T) {
+	effort.NeedsFull(t)
+	effort.EachSeed(t, 3, func(t *testing.T, seed uint64) {
+		x, rest := forkPastSnapshots(t, seed, wholeFallback)
+		x.groups(rest[:3])
+		x.runUntil(15*time.Second, func() bool { return rest[0].undos > 1 && rest[1].undos > 1 || rest[2].undos > 1 })
+		four := slices.Concat(x.copies[0], rest[:2], rest[3:])
+		x.groups(four)
+		x.requireProgress(30*time.Second, rest[:2])
+		x.requireOneHistory(len(x.copies))
+	})
 }

@@ -98,17 +98,13 @@ func TestKnownIssueAMachineThatIsResumedFromASnapshotVotesWithWhatItForgot(t *te
 	known.Issue(t, !clearsOneSkyTwiceAfterAResume(t, true), "b0 and d0 were both cleared into one sky")
 }
 
-// The pair have snapshots of their own branch. To follow the third they would have to give up their whole disks on its word alone.
-func TestKnownIssueAForkWhoseLiarFallsSilentWaitsForAFourthProvider(t *testing.T) {
+// The pair have snapshots of their own branch, and too much log since to keep a fallback.
+// To follow the third they would have to give up their whole disks on its word alone.
+func TestKnownIssueALongForkWhoseLiarFallsSilentWaitsForAFourthProvider(t *testing.T) {
 	effort.NeedsFull(t)
-	w := newPatientPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
-	rest := w.followers()
-	x := newTwins(w, w.leader().party, 2)
-	x.groups(slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:]))
-	w.startAll()
-	w.compacting()
+	x, rest := forkPastSnapshots(t, 1, 0)
 	x.groups(rest[:3])
-	served := w.serves(rest[0])
+	served := x.serves(rest[0])
 	x.requireOneHistory(len(x.copies))
 	known.Issue(t, served, "three honest providers reach each other, and clear nothing")
 }
