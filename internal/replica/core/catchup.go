@@ -60,12 +60,12 @@ func (cu *catchUp) checkInvariants() {
 	assert(!cu.fetching || cu.source != nil && !cu.leading(), "a node that fetches a snapshot has a source, and does not lead")
 }
 
-func (cu *catchUp) start(stored *wire.State) {
+func (cu *catchUp) start(stored *wire.State, hasFallback bool) {
 	if stored.VoidedThrough >= cu.view.Applied.Index {
 		cu.checkpoint.voided, cu.checkpoint.voidedThrough = stored.Voided, stored.VoidedThrough
 		cu.checkpoint.voidedIn = one(stored.Voided != 0) * cu.reads.wantFresh()
 	}
-	cu.restored, cu.patience = cu.view.Applied.Index, 1
+	cu.restored, cu.hasFallback, cu.patience = cu.view.Applied.Index, hasFallback, 1
 	cu.epoch = cu.boot >> 44 // so that what was fed to the last start is not taken
 }
 

@@ -186,6 +186,9 @@ func (cu *catchUp) undo(leftFor ledger.Point, discard bool) {
 	}
 	r := &Resume{Discard: discard, Cause: cause, state: cu.state(), leftFor: leftFor, gaveUp: max(cu.log.last().Term, cu.seating.recovery.gaveUp)}
 	r.state.Member, r.FallBack = cu.member, !discard && cu.commit <= cu.restored
+	if r.FallBack {
+		cu.Logger.Warn("going back to the last certified snapshot", "from", cu.restored)
+	}
 	if cu.log.last().Before(cu.seating.recovery.floor) {
 		r.floor = cu.seating.recovery.floor
 	}

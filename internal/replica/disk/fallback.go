@@ -99,7 +99,7 @@ func (s *Store) keepFallback(index uint64) (neededAfter uint64, err error) {
 		err = s.fs.Link(s.path(snapshotName), s.path(fallbackName))
 	}
 	if err != nil {
-		return index, nil //nolint:nilerr // Some file systems have no links, and a node can do without a fallback.
+		return index, nil // Some file systems have no links, and a node can do without a fallback.
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

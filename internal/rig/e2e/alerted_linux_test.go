@@ -228,7 +228,7 @@ func TestAlertsOfWrongClocks(t *testing.T) {
 	require.NoError(t, p.Start(patient(t)))
 	w.requireQuiet()
 	own("-1h")
-	w.require(wait, "AirpactClockSkew")
+	w.require(wait, "AirpactClockSkew", "AirpactNoTimeDaemon")
 	rivals("-1h")
 	w.require(wait, "AirpactPoolTime")
 }
