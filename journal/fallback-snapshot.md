@@ -23,6 +23,7 @@ The models have no snapshots, and needed no change. A node that has fallen back 
 - **The first limit was eight times the gap between snapshots.** The simulation's gap is 96 KiB, so its forks of 20 s passed the limit, and both known issues still showed. A real node's limit is now a fixed size, which is what its memory and its start care about. The two tests use that size. Every other test keeps the scaled limit, so that schedules also meet a fallback that has been dropped.
 - **The longer log changed how peers catch up.** A sibling takes the log whenever it exists, so a wiped mirror replayed all of it, where it used to take a snapshot. Two tests of the simulation failed for lack of that snapshot. A node with a fallback now weighs the log against the snapshot for siblings too.
 - **A first form of the tests set the limit by restarting each node.** That drew another schedule, in which the fork ended with no fallback at all. They now run the known issues' own schedules.
+- **On real processes the fallback was at first never used,** in seven runs. The losers took the winner's snapshot, which a majority had signed. That fails only if the winner's log is the shorter one, so the test now files 300 flights on the losing side. Both of the pair then went back, in four runs of four.
 
 ## What it costs
 
@@ -30,4 +31,4 @@ Nothing while answers are certified. On a bare majority, or once after a forfeit
 
 A fork that outlasts the limit still waits: `TestKnownIssueALongForkWhoseLiarFallsSilentWaitsForAFourthProvider`. So does a node that took its snapshot from a peer during the fork, since it lacks the log.
 
-**Test.** `TestThreeProvidersEndAForkWhoseLiarFallsSilent`, `TestSeatsGoBackPastTheirSnapshotsForTheOnlyOneThatCanLead` and `disk/fallback_test.go`. `TestSeatsThatGoBackOnOneLeadersWordLoseNothingIfItFallsSilent` is the run that broke the earlier attempt.
+**Test.** `TestThreeProvidersEndAForkWhoseLiarFallsSilent`, `TestSeatsGoBackPastTheirSnapshotsForTheOnlyOneThatCanLead`, `disk/fallback_test.go`, and `TestOperatorIsToldWhatAForkUndidBehindASnapshot` on real processes. `TestSeatsThatGoBackOnOneLeadersWordLoseNothingIfItFallsSilent` is the run that broke the earlier attempt.

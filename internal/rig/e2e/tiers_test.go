@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -117,11 +118,12 @@ type forkable struct {
 
 func startForkable(t *testing.T) forkable { return startForkableOf(t, 5) }
 
-func startForkableOf(t *testing.T, providers int) forkable {
+func startForkableOf(t *testing.T, providers int, env ...string) forkable {
 	f := forkable{newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:providers]}), t, link.New()}
 	t.Cleanup(f.links.Close)
 	for _, n := range f.Nodes {
 		f.route(n, n.Name)
+		n.Env = append(n.Env, env...)
 	}
 	require.NoError(t, f.Start(patient(t)))
 	awaitAssurance(t, client.Certified, f.Nodes...)
@@ -187,10 +189,27 @@ type side struct {
 	changed, filed *client.Flight
 }
 
-func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
+func TestOperatorIsToldWhatAForkUndid(t *testing.T) { tellWhatAForkUndid(t, false) }
+
+func TestOperatorIsToldWhatAForkUndidBehindASnapshot(t *testing.T) { tellWhatAForkUndid(t, true) }
+
+// awaitUncertifiedSnapshot returns once a node has saved a snapshot, and has kept an earlier one to fall back on.
+func awaitUncertifiedSnapshot(t *testing.T, n *pool.Node) {
+	began := time.Now()
+	require.Eventually(t, func() bool {
+		saved, err := os.Stat(filepath.Join(n.Dir, node.IndexDir, "snapshot"))
+		return err == nil && saved.ModTime().After(began) && errOf(os.Stat(filepath.Join(n.Dir, node.IndexDir, "fallback"))) == nil
+	}, patience, 100*time.Millisecond)
+}
+
+func tellWhatAForkUndid(t *testing.T, behindASnapshot bool) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	f := startForkable(t)
+	var env []string
+	if behindASnapshot {
+		env = []string{smallSnapshots}
+	}
+	f := startForkableOf(t, 5, env...)
 	area := client.Area{Circle: plan(50).Volumes[0].Circle}
 	before := map[*pool.Node]*client.Flight{}
 	for i, n := range f.Nodes {
@@ -199,7 +218,7 @@ func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	_, honest, heal := f.fork()
+	liar, honest, heal := f.fork()
 	sides := []*side{{Node: honest[0]}, {Node: honest[2]}}
 	for i, s := range sides {
 		awaitAssurance(t, client.Majority, s.Node)
@@ -215,6 +234,21 @@ func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
 		found, err := s.client.Query(patient(t), area)
 		require.NoError(t, err)
 		s.cursor = found.Cursor
+	}
+	if behindASnapshot { // The liar and one honest provider fall silent, and the other three must end the fork alone.
+		for i := range 300 { // With the longer log, the pair have no use for the third's snapshot.
+			file(t, nodeClient(t, honest[1]), 100+i)
+		}
+		for _, n := range honest[:3] {
+			awaitUncertifiedSnapshot(t, n)
+		}
+		liar.Kill()
+		honest[3].Kill()
+		heal()
+		for i, n := range honest[:3] {
+			require.Eventually(t, func() bool { return errOf(nodeClient(t, n).File(patient(t), "after-the-fork", plan(60+i))) == nil }, patience, time.Second)
+		}
+		boot(t, liar, honest[3])
 	}
 	heal()
 	awaitAssurance(t, client.Certified, honest...)
