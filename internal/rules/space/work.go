@@ -35,9 +35,12 @@ func (r *run) work() int {
 }
 
 // payFor pays for the items that are kept where p looks, which are on pages that hold so many in all. It reports
-// whether m may go on. Counting them exactly reads pages that the search may pass over, so a meter that allows it pays for all.
+// whether m may go on. Counting them exactly reads pages that the search may pass over, so a meter that allows it
+// pays for all. That may be three times too much, which in a crowded cell would use up a command's free work.
 func (p *probe) payFor(onPages int, m *geo.Meter) bool {
-	if onPages > freeItems && m.Replicated() && !m.Generous() {
+	const crowdedItems = 4096
+	exact := !m.Generous() || onPages > crowdedItems
+	if exact && onPages > freeItems && m.Replicated() {
 		onPages = p.cell.population(&p.bounds)
 	}
 	return m.Spend(keptWork * max(0, onPages-freeItems))
