@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -103,7 +104,11 @@ func decodeCommand(b []byte) (*command, error) {
 }
 
 func decodeOps(b []byte) ([]op, error) {
-	var ops []op
+	count := 0
+	for f := (fields{rest: b}); len(f.rest) > 0; count++ {
+		_, _, _ = f.number(), f.bytes(), f.bytes()
+	}
+	ops := slices.Grow([]op(nil), count)
 	for f := (fields{rest: b}); len(f.rest) > 0; {
 		kind := f.number()
 		o := op{kind: opKind(kind), key: f.bytes(), value: f.bytes()}

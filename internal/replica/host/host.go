@@ -164,8 +164,11 @@ func (h *Host) Write(writes []core.Write) error {
 }
 
 func (h *Host) write(writes []core.Write) error {
-	var entries []disk.Entry
-	sync := false
+	count := 0
+	for _, w := range writes {
+		count += len(w.Entries)
+	}
+	entries, sync := make([]disk.Entry, 0, count), false
 	for i, w := range writes {
 		if w.Lacking {
 			if err := h.store.SetLagged(true); err != nil {

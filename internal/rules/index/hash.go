@@ -7,7 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/guts"
+
+	"github.com/airpact/airpact/internal/base/prefetch"
 )
 
 // This file hashes the state, for the checkpoints at which providers compare their copies.
@@ -26,12 +28,10 @@ func addLanes(a, b uint64) uint64 { return (a&^laneTops + b&^laneTops) ^ (a^b)&l
 // hasher is what hashing an element needs, all of which would escape to the heap.
 type hasher struct {
 	stream rand.ChaCha8
-	blake  *blake3.Hasher
-	drawn  [len(lattice{}) * 8]byte
 	codec  codec
 }
 
-var hashers = sync.Pool{New: func() any { return &hasher{blake: blake3.New(sha256.Size, nil), codec: codec{hashing: true}} }}
+var hashers = sync.Pool{New: func() any { return &hasher{codec: codec{hashing: true}} }}
 
 // The flips that make mix add an element, and take it out.
 const adding, removing = 0, ^uint64(0)
@@ -46,14 +46,19 @@ func (l *lattice) mixEntry(e *Entry, flip uint64) {
 	}
 }
 
+// mixByBLAKE3 draws the extended output for a digest, which is one block. The library's Hasher would allocate, and take the scheduler's lock.
 func (l *lattice) mixByBLAKE3(digest [32]byte, flip uint64) {
-	h := hashers.Get().(*hasher)
-	defer hashers.Put(h)
-	h.blake.Reset()
-	_, _ = h.blake.Write(digest[:]) // Neither can fail.
-	_, _ = h.blake.XOF().Read(h.drawn[:])
-	for i := range l {
-		l[i] = addLanes(l[i]^flip, binary.LittleEndian.Uint64(h.drawn[8*i:8*i+8])) ^ flip
+	root := guts.Node{
+		CV: guts.IV, Block: guts.PadBlock(digest[:]), BlockLen: uint32(len(digest)), Flags: guts.FlagChunkStart | guts.FlagChunkEnd | guts.FlagRoot,
+	}
+	var drawn [guts.MaxSIMD * guts.BlockSize]byte
+	const words = len(drawn) / 8
+	for rest := l[:]; len(rest) > 0; rest, root.Counter = rest[words:], root.Counter+guts.MaxSIMD {
+		guts.CompressBlocks(&drawn, root)
+		sum := (*[words]uint64)(rest)
+		for i := range sum {
+			sum[i] = addLanes(sum[i]^flip, binary.LittleEndian.Uint64(drawn[8*i:8*i+8])) ^ flip
+		}
 	}
 }
 
@@ -105,7 +110,10 @@ func (t *trailingSum) replace(old, e *Entry) {
 }
 
 func (t *trailingSum) mix(changes [][2]*Entry) (emptied [][2]*Entry) {
-	for _, change := range changes {
+	for n, change := range changes {
+		for _, next := range changes[min(n+1, len(changes)-1)] {
+			prefetch.Of(next)
+		}
 		t.sum.replace(change[0], change[1])
 	}
 	clear(changes)

@@ -12,6 +12,7 @@ func on(id ID, rule func(*state, row) *Verdict) step {
 		if r.entry == nil {
 			return notFound()
 		}
+		r.prefetch()
 		v := rule(s, r)
 		if v.Entry == nil {
 			v.Entry = r.entry

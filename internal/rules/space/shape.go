@@ -99,6 +99,8 @@ type Shape struct {
 	nodes []node   // each comes before its left branch, and that before its right
 	// Stacks is how many volumes lead one.
 	Stacks int
+	// fewRuns holds runs, if they fit.
+	fewRuns [8]uint16
 }
 
 type node struct{ tight, halo Bounds }
@@ -118,12 +120,14 @@ func (b branch) halves() (left, right branch) {
 
 // NewShape returns the shape of p.
 func NewShape(p *geo.Plan) *Shape {
-	sh := &Shape{Plan: p, runs: make([]uint16, 1, 4+p.Len()/runVolumes)}
+	var room [2 * runVolumes]uint16
+	runs := append(room[:0], 0)
 	for from := 0; from < p.Len(); {
 		from = nextRun(p, from, p.Len(), true).to
-		sh.runs = append(sh.runs, uint16(from))
+		runs = append(runs, uint16(from))
 	}
-	sh.nodes = make([]node, 2*sh.Runs()-1)
+	sh := &Shape{Plan: p, nodes: make([]node, 2*len(runs)-3)}
+	sh.runs = append(sh.fewRuns[:0], runs...)
 	sh.build(sh.root())
 	return sh
 }
