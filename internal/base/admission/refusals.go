@@ -35,7 +35,7 @@ func (t *Ticket) RefusalWait() time.Duration {
 		return 0
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	all := s.refusals.add(refusalsPerSecond * s.crowding.processors)
 	own := s.operator(t.caller.Name).refusals.add(ownRefusalsPerSecond)
 	return max(0, min(all, own, longestRefusal-t.Waited(Turn)))

@@ -4,3 +4,6 @@ package monitor
 
 // Calm does nothing on this system.
 func Calm() bool { return false }
+
+// Rousing calls collect.
+func Rousing(collect func()) { collect() }
