@@ -34,7 +34,7 @@ func (t *Ticket) RefusalWait() time.Duration {
 	if s == nil || !t.caller.Heedless || t.class == Urgent {
 		return 0
 	}
-	s.mu.Lock()
+	s.lock()
 	defer s.unlock()
 	all := s.refusals.add(refusalsPerSecond * s.crowding.processors)
 	own := s.operator(t.caller.Name).refusals.add(ownRefusalsPerSecond)

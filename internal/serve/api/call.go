@@ -130,7 +130,7 @@ func (c *Call) Decode(into any) error {
 }
 
 // Body reads the whole body and passes it to use, which must not keep it. The call has a turn
-// while use runs, and none while the body arrives.
+// while use runs (but see Route.ReadsBriefly), and none while the body arrives.
 func (c *Call) Body(use func(body []byte) error) error {
 	length, limit, tooLarge := int(c.Request.ContentLength), MaxBodyBytes, errTooLarge
 	if !c.ticket.Entered() {

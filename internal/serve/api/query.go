@@ -119,16 +119,24 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	switch fresh, err := q.isFreshEnough(s); {
 	case err != nil:
 		return err
-	case fresh:
-		return q.answer(ctx, c)
+	case !fresh:
+		return c.AfterRound(ctx, q.answer)
 	}
-	return c.AfterRound(ctx, q.answer)
+	if err := c.ticket.Work(); err != nil {
+		return err
+	}
+	return q.answer(ctx, c)
 }
 
 func (q *query) readJSON(c *Call) error {
 	var in queryInput
 	if err := c.Body(in.decode); err != nil {
 		return err
+	}
+	if in.More != nil || in.Area != nil && in.Area.Datum != nil { // Heights may take a search of the terrain.
+		if err := c.ticket.Work(); err != nil {
+			return err
+		}
 	}
 	area, err := in.Area.area(c.server.config.Terrain)
 	if err != nil {
