@@ -7,6 +7,8 @@ package admission
 // lock, which could make the holder help the garbage collector. Nobody is woken under it, which is a system
 // call. And whoever finds it taken tries again for a moment: journal/turns-at-size.md.
 
+import "github.com/airpact/airpact/internal/base/crew"
+
 // lockTries last about 20 µs, which is many times the usual hold.
 const lockTries = 20_000
 
@@ -22,7 +24,8 @@ func (s *Scheduler) lock() {
 
 // answer ends a wait, with a slot or else a refusal. The waiter must have left its line, and hears of it in unlock.
 func (s *Scheduler) answer(w *waiter, refusal error) {
-	w.refusal, w.next, s.answered = refusal, s.answered, w
+	w.answered, w.refusal = true, refusal
+	w.next, s.answered = s.answered, w
 }
 
 // unlock releases s.mu, and wakes the waiters that have been answered. The first of those
@@ -32,8 +35,10 @@ func (s *Scheduler) unlock() {
 	s.answered = nil
 	s.mu.Unlock()
 	for w != nil {
-		next := w.next // Once it is awake, it may wait again.
-		w.waiting.Done()
+		next, job := w.next, w.job // Once it is awake, it may wait again.
+		if w.waiting.Done(); job != nil {
+			crew.Go(job)
+		}
 		w = next
 	}
 }

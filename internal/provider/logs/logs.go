@@ -60,11 +60,23 @@ func (p *Pair) FreshAfter(ctx context.Context, round replica.Round) error {
 	return freshAfter(ctx, round.Wait)
 }
 
+// AwaitRound is FreshAfter for a caller that takes its own turn afterwards.
+func (*Pair) AwaitRound(ctx context.Context, round replica.Round) error {
+	return awaitPool(ctx, round.Wait)
+}
+
 func freshAfter(ctx context.Context, barrier func(context.Context) error) error {
+	if err := awaitPool(ctx, barrier); err != nil {
+		return err
+	}
+	return fail.Explain(admission.Of(ctx).Work())
+}
+
+func awaitPool(ctx context.Context, barrier func(context.Context) error) error {
 	if err := admission.Await(ctx, admission.Pool, barrier); err != nil {
 		return fail.Unavailable(fail.ThePool, err)
 	}
-	return fail.Explain(admission.Of(ctx).Work())
+	return nil
 }
 
 // FreshBook is Fresh for the book.

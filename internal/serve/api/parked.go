@@ -4,7 +4,8 @@ package api
 //
 // The call is parked on its round's list. One goroutine waits for the oldest list's round, and
 // workers then go on with its calls in a row. A list decides only when a call goes on. The call then
-// waits for its own round, confirms its own credential and takes its own turn, which by then takes no time.
+// waits for its own round, and confirms its own credential, which by then takes no time. If it must wait
+// for its turn, it is parked again, in its operator's line.
 
 import (
 	"context"
@@ -30,6 +31,8 @@ type parking struct {
 	// list is nil if the call's server cannot park it. Otherwise the call joined it at since.
 	list  *roundList
 	since time.Time
+	// fresh is set once the round has ended. If the call is parked after that, it is for a turn.
+	fresh bool
 }
 
 // AfterRound has rest go on with the call once the local index shows all that was acknowledged
@@ -44,23 +47,42 @@ func (c *Call) AfterRound(ctx context.Context, rest Handler) error {
 // goOn runs what the handler has left for after its round.
 func (c *Call) goOn() error {
 	p := &c.parking
-	if l := p.list; l != nil {
-		c.ticket.Add(admission.Pool, max(0, l.poolDone.Sub(p.since)))
-		if c.unconfirmed != nil {
-			c.ticket.Add(admission.Book, l.bookTook)
+	if !p.fresh {
+		if err := c.awaitRound(); err != nil {
+			return c.conclude(err)
+		}
+		if p.fresh = true; !c.ticket.AskForTurn() {
+			return errParked
 		}
 	}
-	err := c.server.provider.FreshAfter(p.ctx, p.round)
+	err := c.ticket.Work()
 	if err == nil {
 		err = p.rest(p.ctx, c)
 	}
 	return c.conclude(err)
 }
 
+func (c *Call) awaitRound() error {
+	p := &c.parking
+	if l := p.list; l != nil {
+		c.ticket.Add(admission.Pool, max(0, l.poolDone.Sub(p.since)))
+		if c.unconfirmed != nil {
+			c.ticket.Add(admission.Book, l.bookTook)
+		}
+	}
+	return c.server.provider.AwaitRound(p.ctx, p.round)
+}
+
 // pausedCall is a Call as package web sees it.
 type pausedCall Call
 
-func (p *pausedCall) Park(resume crew.Job) { p.server.parked.add((*Call)(p), resume) }
+func (p *pausedCall) Park(resume crew.Job) {
+	if p.parking.fresh {
+		p.ticket.WhenAnswered(resume)
+	} else {
+		p.server.parked.add((*Call)(p), resume)
+	}
+}
 
 func (p *pausedCall) Resume() {
 	c := (*Call)(p)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/effort"
 )
 
@@ -120,4 +122,37 @@ func TestAParkedCallThatNeedsNoBookWaitsForNone(t *testing.T) {
 	}
 	resume()
 	require.Equal(t, http.StatusOK, statusAt(t, waiting))
+}
+
+func TestASmallQueryIsReadWithNoTurnAndNeverSearchesWithoutOne(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	n := serveOne(t)
+	page, err := n.operator.QueryPage(t.Context(), everywhere)
+	require.NoError(t, err)
+	var holders []*admission.Ticket
+	for full := false; !full; {
+		holder := &admission.Ticket{Context: t.Context()}
+		require.NoError(t, holder.Enter(n.server.scheduler, admission.Caller{Name: fmt.Sprint(len(holders))}, Read))
+		holders, full = append(holders, holder), holder.Work() != nil
+	}
+	ask := func() []net.Conn {
+		release := n.IndexLog.HoldRound()
+		defer release()
+		body, err := json.Marshal(client.QueryRequest{Area: pad(0).Area(), AtLeast: page.Cursor})
+		require.NoError(t, err)
+		needsNoRound := n.begin(t, "POST /v1/query", n.Credentials.Operator, len(body))
+		_, err = needsNoRound.Write(body)
+		require.NoError(t, err)
+		return []net.Conn{needsNoRound, n.park(t, "/v1/query", n.Credentials.Operator, pad(0).Area())}
+	}
+	for _, conn := range ask() {
+		require.Equal(t, http.StatusTooManyRequests, statusAt(t, conn))
+	}
+	for _, holder := range holders {
+		holder.Leave()
+	}
+	for _, conn := range ask() {
+		require.Equal(t, http.StatusOK, statusAt(t, conn))
+	}
 }
