@@ -25,7 +25,7 @@ So a line made each request dearer, and that kept the line standing. The causes:
 
 ## The changes
 
-- Nothing that is done for each request allocates or wakes anyone under the lock, and the lock is tried for 20 µs before sleeping.
+- Nothing that is done for each request allocates or wakes anyone under the lock, and the lock is tried for 5 µs before sleeping.
 - A parked call that must wait for its turn is parked again, in its operator's line. It gets a goroutine only with the turn.
 - A query of up to 1 kB is decoded with no turn, unless its heights need the terrain.
 - Lag leaves one turn for every two processors.

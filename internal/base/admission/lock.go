@@ -9,8 +9,8 @@ package admission
 
 import "github.com/airpact/airpact/internal/base/crew"
 
-// lockTries last about 20 µs, which is many times the usual hold.
-const lockTries = 20_000
+// lockTries last about 5 µs, which is several times the usual hold.
+const lockTries = 4000
 
 // lock takes s.mu. A sync.Mutex spins only while its processor has nothing else to run, so never at a busy node.
 func (s *Scheduler) lock() {
