@@ -69,3 +69,7 @@ The nation's cores are too low, since its busiest nodes missed some readings.
 **In the nation the large providers were last, by waiting for the leader.** Providers with 2% of the traffic had a typical filing of 60 to 110 ms at their nodes, and the largest had 2,000. The leader's lock was held for about three fifths of the time, and nearly a third of that was for checking signatures, which it does only once the log has held many batches that apply nothing. At every node, history took 7 to 9% of the profile, the collector 12 to 14%, and snapshots 4 to 5%. The run began at the turn of a minute, just after 100,000 drones had been launched, and its median had fallen to 115 ms by its end.
 
 A first try at the nation never began. Each generator launched its drones 500 at a time, and the smallest provider, on one machine that lost 7% of its time, left a filing unanswered for 10 s. Each now launches in proportion to its fleet.
+
+## Do the cures carry scale 10, and does it outlast faults?
+
+Admission, the collector, the search, history, the hold and the leader's lanes have each been changed since the first table, and each was measured on a small pool. The same 25 machines must say what they gain together. And no pool under such a load has yet lost a zone, a provider, its power or a disk.
