@@ -31,4 +31,4 @@ That left 93 methods. The split took four commits, made by scripted renames, and
 | The shared barrier | Gone. A request of many reports joins one round itself |
 | The admission ticket | Still the context. It decides when a request runs and whether it is turned away, and must end its turn at every wait in any package |
 
-**This is half done.** A server still describes its request in the context, and `File` and its like call `writes.CallOf` to get the `Call`. From there down it is a parameter. To make it a parameter of those methods too would change some hundreds of calls in tests, and the writes that only the book holds still read their origin from the context.
+**This is partly done.** A filing takes its `Call` as a parameter, from the API's handler down through detours and repeats. For the other writes a server still describes its request in the context, and they call `writes.CallOf` to get the `Call`. From there down it is a parameter. To make it a parameter of those methods too would change some hundreds of calls in tests, and the writes that only the book holds still read their origin from the context.

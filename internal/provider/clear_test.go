@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/provider/writes"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -377,5 +378,16 @@ func TestNothingPrivateIsProposed(t *testing.T) {
 		defer mu.Unlock()
 		require.True(w, bytes.Contains(proposed, f.Entry.ID[:]))
 		require.False(w, bytes.Contains(proposed, []byte("MARKER")))
+	})
+}
+
+func TestAFilingGoesByItsCallAndNotByItsContext(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1").Provider
+		_, _, err := a.File(w.ctx(), writes.Call{}, operator, "f", w.request(0.01))
+		require.Error(w, err, "a call with no origin")
+		_, created, err := a.File(w.Context(), writes.Duty, operator, "f", w.request(0.01))
+		require.NoError(w, err)
+		require.True(w, created)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/reports"
+	"github.com/airpact/airpact/internal/provider/writes"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -166,7 +167,7 @@ func (s *sortie) corridor(lng float64) *geo.Plan {
 func (s *sortie) replan() {
 	plan := s.corridor(s.lng + oneOf(s.rng, 0, 0, 0, -0.004))
 	s.later(s.nodes[:2], func(p *provider.Provider) {
-		if _, _, err := p.File(s.ctx(), operator, "f", &provider.Request{Plan: plan, IfMatch: "*"}); err == nil {
+		if _, _, err := p.File(s.ctx(), writes.Duty, operator, "f", &provider.Request{Plan: plan, IfMatch: "*"}); err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.tally.changes++

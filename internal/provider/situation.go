@@ -24,7 +24,7 @@ const (
 
 // SituationOf reads a flight afresh. It shows the caller nothing, so it notes nothing as told.
 // The plan is the one that a drone in the air is flying.
-func SituationOf(ctx context.Context, p *Provider, c Caller, flight string, r *Request) (Situation, *geo.Plan, error) {
+func SituationOf(ctx context.Context, p *Provider, call writes.Call, c Caller, flight string, r *Request) (Situation, *geo.Plan, error) {
 	id, err := p.flights.ID(ctx, c, flight)
 	if err != nil {
 		return OnTheGround, nil, err
@@ -46,7 +46,7 @@ func SituationOf(ctx context.Context, p *Provider, c Caller, flight string, r *R
 		return Repeated, flying, nil
 	case flying != nil: // Its repeat must be read as its first try was.
 		return InTheAir, flying, nil
-	case p.Writes.Repeats.GrantedBefore(writes.CallOf(ctx), id) != nil:
+	case p.Writes.Repeats.GrantedBefore(call, id) != nil:
 		return Repeated, nil, nil
 	}
 	return OnTheGround, nil, nil

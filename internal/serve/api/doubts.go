@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/writes"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -16,7 +17,7 @@ func (c *Call) settleDoubt(ctx context.Context, flight string, request *provider
 	if settled := c.doubt == nil && (isNew || !c.mayClimb); settled || flight == "" {
 		return request, c.doubt
 	}
-	situation, current, err := provider.SituationOf(ctx, c.server.provider, c.Caller, flight, request)
+	situation, current, err := provider.SituationOf(ctx, c.server.provider, writes.CallOf(ctx), c.Caller, flight, request)
 	switch {
 	case err != nil:
 		return nil, err
