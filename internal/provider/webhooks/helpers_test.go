@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/news"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -73,7 +74,10 @@ func inPool(t *testing.T, test func(w *world)) {
 }
 
 func (w *world) startPool() {
-	w.Pool = providertest.New(w.T, providertest.Options{Nodes: 3})
+	outrankFreely := func(c *charter.Charter) { // Some tests make many flags with one huge emergency.
+		c.Quotas.RivalQuotas = charter.RivalQuotas{OutrankingKm2: 1e6, OutrankingMinutes: 1e6, OutrankedFlights: 1e6}
+	}
+	w.Pool = providertest.New(w.T, providertest.Options{Nodes: 3, Charter: outrankFreely})
 	w.leader, w.other = w.Node("alpha-1"), w.Node("alpha-3")
 	for _, name := range []string{"alpha-1", "alpha-2", "alpha-3"} {
 		w.Node(name).Reconfigure(w.T, func(c *provider.Config) { c.WebhookTransport = w })
