@@ -117,6 +117,8 @@ type CredentialRequest struct {
 	ReadOnly bool `json:"read_only,omitzero"`
 	// Custody lets it watch the flights in the provider's custody and, unless it is ReadOnly, declare one off nominal.
 	Custody bool `json:"custody,omitzero"`
+	// Regulator lets it read every flight's plans, flags and track, and each operator's conformance. It is then ReadOnly, and has no other right.
+	Regulator bool `json:"regulator,omitzero"`
 	// Expires is when it stops working. The default is never.
 	Expires time.Time `json:"expires,omitzero"`
 }
@@ -129,6 +131,7 @@ type Credential struct {
 	Authority   string    `json:"authority,omitempty"`
 	ReadOnly    bool      `json:"read_only,omitzero"`
 	Custody     bool      `json:"custody,omitzero"`
+	Regulator   bool      `json:"regulator,omitzero"`
 	Expires     time.Time `json:"expires,omitzero"`
 	Issued      time.Time `json:"issued,omitzero"`
 	Token       string    `json:"token,omitempty"`

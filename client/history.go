@@ -150,7 +150,7 @@ func (c *Client) Timeline(ctx context.Context, flight string) iter.Seq2[Step, er
 	return c.timeline(ctx, flightPath(flight))
 }
 
-// ReservationTimeline is Timeline for any of the provider's flights, by its reservation. It needs the provider's credential.
+// ReservationTimeline is Timeline for any of the provider's flights, by its reservation. It needs the provider's credential, or a regulator's.
 func (c *Client) ReservationTimeline(ctx context.Context, id string) iter.Seq2[Step, error] {
 	return c.timeline(ctx, reservationPath(id))
 }

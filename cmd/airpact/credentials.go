@@ -43,6 +43,7 @@ func credentialsIssueCommand() *cobra.Command {
 	flags.StringVar(&want.Authority, "authority", "", "the authority in the charter whose restrictions it may publish")
 	flags.BoolVar(&want.ReadOnly, "read-only", false, "let it read and watch, and change nothing")
 	flags.BoolVar(&want.Custody, "custody", false, "let it use 'airpact custody'")
+	flags.BoolVar(&want.Regulator, "regulator", false, "let it use 'airpact incident' and 'airpact conformance', and change nothing")
 	life := flags.Duration("for", 0, "how long it lasts, such as 8h (default: until it is revoked)")
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		want.Operator = args[0]
@@ -73,6 +74,9 @@ func credentialsListCommand() *cobra.Command {
 					expires = c.Expires.Format(timeLayout)
 				}
 				may := rights(c.MaxPriority, c.Authority, c.ReadOnly, c.Custody)
+				if c.Regulator {
+					may += ", regulator"
+				}
 				if c.Unconfirmed {
 					may = "none until it is confirmed; then " + may
 				}

@@ -139,32 +139,36 @@ func timelineCommand() *cobra.Command {
 		Use: "timeline FLIGHT", Short: "List each plan, activation, handoff, flag and end of a flight",
 		Args: cobra.ExactArgs(1), ValidArgsFunction: o.completeFlights,
 	}
-	byReservation := cmd.Flags().Bool("reservation", false, "FLIGHT is the reservation of any operator's flight; needs the provider's credential")
+	byReservation := cmd.Flags().Bool("reservation", false, "FLIGHT is the reservation of any operator's flight; needs the provider's credential, or a regulator's")
 	return o.command(cmd, func(ctx context.Context, ids []string) error {
 		read := o.client.Timeline
 		if *byReservation {
 			read = o.client.ReservationTimeline
 		}
-		var all client.Timeline
-		rows := [][]string{{"AT", "EVENT", "STATE", "CUSTODIAN", ""}}
-		for step, err := range read(ctx, ids[0]) {
-			if err != nil {
-				return err
-			}
-			row := []string{"", step.Event, step.State, step.Custodian, ""}
-			if !step.At.IsZero() {
-				row[0] = utc(step.At)
-			}
-			if !step.AtLatest.IsZero() {
-				row[0] += " to " + utc(step.AtLatest)
-			}
-			if step.Flag != nil {
-				row[4] = step.Flag.Reason + " " + step.Flag.Reservation
-			} else if cells := extentOf(step.Volumes).cells(); len(step.Volumes) > 0 {
-				row[4] = fmt.Sprintf("%s until %s, %s", cells[0], cells[1], cells[2])
-			}
-			all.Steps, rows = append(all.Steps, step), append(rows, row)
+		steps, err := collect(read(ctx, ids[0]))
+		if err != nil {
+			return err
 		}
-		return o.show(all, nil, func() { o.table(rows) })
+		return o.show(client.Timeline{Steps: steps}, nil, func() { o.steps(steps) })
 	})
+}
+
+func (p *printer) steps(steps []client.Step) {
+	rows := [][]string{{"AT", "EVENT", "STATE", "CUSTODIAN", ""}}
+	for _, step := range steps {
+		row := []string{"", step.Event, step.State, step.Custodian, ""}
+		if !step.At.IsZero() {
+			row[0] = utc(step.At)
+		}
+		if !step.AtLatest.IsZero() {
+			row[0] += " to " + utc(step.AtLatest)
+		}
+		if step.Flag != nil {
+			row[4] = step.Flag.Reason + " " + step.Flag.Reservation
+		} else if cells := extentOf(step.Volumes).cells(); len(step.Volumes) > 0 {
+			row[4] = fmt.Sprintf("%s until %s, %s", cells[0], cells[1], cells[2])
+		}
+		rows = append(rows, row)
+	}
+	p.table(rows)
 }

@@ -164,8 +164,15 @@ func (n *node) openProvider() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.provider.Close, n.renewZones())
+	n.closers = append(n.closers, n.provider.Close, n.renewZones(), n.flushTracks)
 	return nil
+}
+
+// flushTracks saves the last reports, which only this node may have heard.
+func (n *node) flushTracks() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	n.provider.Tracks.Flush(ctx)
 }
 
 // renewZones keeps the times of imported geozones exact, until stop is called.

@@ -6,6 +6,7 @@ package provider
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/airpact/airpact/internal/provider/access"
@@ -40,9 +41,10 @@ func (p *Provider) expirer() attempts.Step {
 			}
 			moved = time.Now()
 		}
-		txn, err := p.records.Expire(min(now, horizon+horizonSlack.Microseconds())-p.Access.RetentionUS(), p.flights.IsLive)
+		before := min(now, horizon+horizonSlack.Microseconds()) - p.Access.RetentionUS()
+		txn, err := p.records.Expire(before, p.flights.IsLive)
 		if err != nil || len(txn.Deletes) == 0 {
-			return false, err
+			return false, errors.Join(err, p.Tracks.Expire(ctx, before), p.Conformity.Expire(ctx, before))
 		}
 		return true, p.book.Do(ctx, txn)
 	}

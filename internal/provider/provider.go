@@ -18,6 +18,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/conformity"
 	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/provider/lookup"
 	"github.com/airpact/airpact/internal/provider/news"
@@ -28,6 +29,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/provider/stops"
 	"github.com/airpact/airpact/internal/provider/timeline"
+	"github.com/airpact/airpact/internal/provider/tracks"
 	"github.com/airpact/airpact/internal/provider/undone"
 	"github.com/airpact/airpact/internal/provider/usage"
 	"github.com/airpact/airpact/internal/provider/webhooks"
@@ -120,6 +122,10 @@ type Provider struct {
 	News *news.Room
 	// Timelines keeps each flight's steps.
 	Timelines *timeline.Keeper
+	// Tracks keeps where each flight's drone was.
+	Tracks *tracks.Keeper
+	// Conformity adds up each operator's time in each state.
+	Conformity *conformity.Ledger
 	// Webhooks posts flights' states and flags to their operators' servers.
 	Webhooks *webhooks.Service
 	// Backups saves and restores the book, and says whether that is open.
@@ -200,6 +206,12 @@ func New(config Config) (*Provider, error) {
 	p.Stops = stops.List{Book: p.book, Logs: p.Pair, Index: p.index}
 	p.Usage = usage.New(p.proposer, p.book, p.Pair, p.Access)
 	p.Timelines = timeline.New(p.steps, timelineFlights{p}, p.proposer, p.book, p.Pair)
+	p.Tracks = tracks.New(tracks.Config{
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, BookIsOpen: p.Access.BookIsOpen,
+	})
+	p.Conformity = conformity.New(conformity.Config{
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, MayLead: p.mayLead,
+	})
 	p.Webhooks = webhooks.New(webhooks.Config{
 		Flights: webhookFlights{p}, OperatorOf: p.Usage.OperatorOf, News: p.News, Access: p.Access,
 		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Secret: p.secret, Transport: config.WebhookTransport,
@@ -209,7 +221,7 @@ func New(config Config) (*Provider, error) {
 	p.tracker = newTracker(p)
 	p.Reports = reports.New(reports.Config{
 		Proposer: p.proposer, Writes: p.Writes, Flights: p.flights, Passes: p.Passes, Undone: p.Undone,
-		Network: config.Network, Key: config.Key.Public().(ed25519.PublicKey), Moved: p.inCustody.moved,
+		Network: config.Network, Key: config.Key.Public().(ed25519.PublicKey), Moved: p.inCustody.moved, Heard: p.Tracks.Hear,
 		IsFlagged: func(id index.ID) bool { latest, _ := p.News.Latest(id); return len(latest.Flags) > 0 },
 	})
 	unobserve := p.index.Observe(&p.tracker.inbox)

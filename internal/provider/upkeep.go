@@ -41,6 +41,8 @@ func (p *Provider) startUpkeep(ctx context.Context, tombstoneGrace time.Duration
 	p.duties.Every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.Reports.Start(ctx, &p.duties)
 	p.Timelines.Start(ctx, &p.duties)
+	p.Tracks.Start(ctx, &p.duties)
+	p.Conformity.Start(ctx, &p.duties)
 	forget := p.forgetter(tombstoneGrace)
 	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, forget, p.archive) })
 	p.duties.Every(ctx, archiveInterval, func() { p.closings.dropArchived(p.records) })
@@ -57,9 +59,8 @@ func (p *Provider) startUpkeep(ctx context.Context, tombstoneGrace time.Duration
 // lead runs each duty to its end, while this node leads the book. One that fails
 // waits for its next turn. None runs on a book that is new or closed, since it would judge by records that a restore has yet to bring.
 func (p *Provider) lead(ctx context.Context, duties ...attempts.Step) {
-	mayLead := func() bool { return p.book.IsLeader() && p.PoolReady() == nil && p.Access.BookIsOpen() }
 	for _, duty := range duties {
-		for more := true; more && ctx.Err() == nil && mayLead(); {
+		for more := true; more && ctx.Err() == nil && p.mayLead(); {
 			stepCtx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 			left, err := duty(stepCtx)
 			cancel()
@@ -69,6 +70,10 @@ func (p *Provider) lead(ctx context.Context, duties ...attempts.Step) {
 			more = left && err == nil
 		}
 	}
+}
+
+func (p *Provider) mayLead() bool {
+	return p.book.IsLeader() && p.PoolReady() == nil && p.Access.BookIsOpen()
 }
 
 // archive copies tombstones into the book.

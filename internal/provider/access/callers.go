@@ -53,6 +53,8 @@ type Caller struct {
 	ReadOnly bool
 	// Custody lets it watch the flights in the provider's custody, as Provider does.
 	Custody bool
+	// Regulator lets it read the plans, flags and tracks of all the provider's flights, as Provider does.
+	Regulator bool
 	// Limits are the operator's. One that is 0 does not bind.
 	Limits    client.Limits
 	Suspended bool

@@ -64,7 +64,10 @@ func (g *Gate) holder(id string) (Caller, error) {
 	case c.Unconfirmed:
 		return Caller{}, fail.New(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
 	}
-	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody, grant: &Grant{Issued: id}}
+	caller := Caller{
+		Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody, Regulator: c.Regulator,
+		grant: &Grant{Issued: id},
+	}
 	if !c.Expires.IsZero() {
 		caller.until = c.Expires.UnixMicro()
 	}
@@ -92,6 +95,12 @@ func (g *Gate) Issue(ctx context.Context, c Caller, want Credential) (*Credentia
 	if err := g.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
 	}
+	if want.Regulator {
+		if err := g.checkRegulator(want); err != nil {
+			return nil, err
+		}
+		want.ReadOnly = true
+	}
 	call, _ := attempts.OriginOf(ctx).Named()
 	want.ID, want.Issued = g.secret.NewCredentialID(want.Operator, call), time.UnixMicro(g.proposer.Time()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
@@ -102,6 +111,16 @@ func (g *Gate) Issue(ctx context.Context, c Caller, want Credential) (*Credentia
 	}
 	want.Token = g.secret.Token(want.ID)
 	return &want, nil
+}
+
+func (g *Gate) checkRegulator(want Credential) error {
+	switch {
+	case want.MaxPriority > 0, want.Authority != "", want.Custody:
+		return fail.Invalid("regulator", "goes with no other right")
+	case g.book.PoolVersion() < 6: // An earlier release would drop the right from the record.
+		return fail.Invalid("regulator", "needs pool version 6")
+	}
+	return nil
 }
 
 // errIssued means that an earlier try of the same call has issued the credential.

@@ -194,6 +194,9 @@ func (r *restore) fill(ctx context.Context, flights *flights) error {
 	if err != nil {
 		return err
 	}
+	if r.book.PoolVersion() >= records.LostVersion {
+		notes = append(notes, records.NoteLost(flights.committed.Reach, r.index.Present()))
+	}
 	if err := r.addAll(ctx, append(notes, flights.flags...)); err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	IsFlagged func(index.ID) bool
 	// Moved is told of each flight whose position has been heard.
 	Moved func(index.ID)
+	// Heard is given each position of the provider's own flights, in any order. It must be brief.
+	Heard func(index.ID, index.Report)
 }
 
 // Desk takes the reports at one node. It is safe for concurrent use.
@@ -53,6 +55,7 @@ type Desk struct {
 	undone    *undone.Keeper
 	network   *pacedNetwork
 	moved     func(index.ID)
+	heard     func(index.ID, index.Report)
 	isFlagged func(index.ID) bool
 
 	positions positions
@@ -63,7 +66,7 @@ type Desk struct {
 func New(c Config) *Desk {
 	d := &Desk{
 		id: c.Proposer.Provider, key: c.Key, index: c.Proposer.Index, proposer: c.Proposer, writes: c.Writes, flights: c.Flights,
-		passes: c.Passes, undone: c.Undone, network: newPacedNetwork(c.Network), moved: c.Moved, isFlagged: c.IsFlagged,
+		passes: c.Passes, undone: c.Undone, network: newPacedNetwork(c.Network), moved: c.Moved, heard: c.Heard, isFlagged: c.IsFlagged,
 	}
 	d.lastWords.words, d.lastWords.since = map[index.ID]lastWord{}, time.Now()
 	d.positions.reports = map[index.ID]heardPosition{}

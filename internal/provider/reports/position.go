@@ -82,7 +82,11 @@ type heardPosition struct {
 }
 
 // notePosition takes in a report, unless it has a later one whose date can be true.
-func (d *Desk) notePosition(id index.ID, at Position) {
+func (d *Desk) notePosition(e *index.Entry, at Position) {
+	id := e.ID
+	if records.IsFlightOf(d.id, e) {
+		d.heard(id, at.exact())
+	}
 	s, latest := &d.positions, max(d.proposer.Time(), d.index.LatestPossible(), d.proposer.Now().UnixMicro())+index.MaxForesight
 	s.mu.Lock()
 	if was := s.reports[id]; at.Time > was.Time || was.Time > latest {
@@ -223,7 +227,7 @@ func (d *Desk) receivePosition(from, provider string, message []byte) {
 		return
 	}
 	if records.AnswersFor(provider, e) || e.PassKey != (index.PassKey{}) && sharedKey(message, m, at, provider) == e.PassKey {
-		d.notePosition(m.ID, at)
+		d.notePosition(e, at)
 	}
 }
 

@@ -318,7 +318,7 @@ func (r *Report) publish(t Tracking) {
 		return
 	}
 	d := r.desk
-	d.notePosition(t.Entry.ID, r.Position)
+	d.notePosition(t.Entry, r.Position)
 	if needsLastWords(d.index) {
 		d.lastWords.note(t.Entry.ID, r.report)
 	}

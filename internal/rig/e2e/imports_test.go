@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/serve/web"},
 	{"internal/provider"},
 	{"internal/provider/reports", "internal/provider/seals"},
-	{"internal/provider/undone"},
+	{"internal/provider/undone", "internal/provider/tracks", "internal/provider/conformity"},
 	{"internal/provider/timeline", "internal/provider/webhooks"},
 	{"internal/provider/news", "internal/provider/usage"},
 	{"internal/provider/writes"},

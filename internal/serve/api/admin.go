@@ -25,7 +25,8 @@ func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 		}
 	}
 	issued, err := s.provider.Access.Issue(ctx, c.Caller, client.Credential{
-		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Expires: in.Expires.UTC(),
+		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody,
+		Regulator: in.Regulator, Expires: in.Expires.UTC(),
 	})
 	if err != nil {
 		return err
