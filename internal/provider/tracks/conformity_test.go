@@ -81,11 +81,14 @@ func TestTotalsOutlastTheirFlights(t *testing.T) {
 		w.fly(w.a, 50)
 		_, err := w.a.End(w.ctx(), provider.Caller{Operator: "late"}, "g", "")
 		require.NoError(w, err)
-		w.wait(15 * time.Minute)
+		for range 2 { // The first hour is added up in between.
+			require.InDelta(w, 20, w.reportOf(w.b, 0, 1).Operators[0].ConformingS, 0.5)
+			require.InDelta(w, 30, w.reportOf(w.b, 1, 2).Operators[0].ConformingS, 0.5)
+			require.InDelta(w, 50, w.reportOf(w.b, -5, 5).Operators[0].ConformingS, 0.5)
+			w.wait(7 * time.Minute)
+		}
 		require.Zero(w, w.records(w.a, "f1s"))
 		require.InDelta(w, 20, w.reportOf(w.b, 0, 1).Operators[0].ConformingS, 0.5)
-		require.InDelta(w, 30, w.reportOf(w.b, 1, 2).Operators[0].ConformingS, 0.5)
-		require.InDelta(w, 50, w.reportOf(w.b, -5, 5).Operators[0].ConformingS, 0.5)
 
 		require.NoError(w, w.a.Conformity.Expire(w.ctx(), time.Now().AddDate(0, 0, 399).UnixMicro()))
 		require.Equal(w, 1, w.records(w.a, "k1h"))

@@ -73,10 +73,16 @@ func between(a, b point, ms int64) point {
 	return point{ms: ms, lng: mix(a.lng, b.lng), lat: mix(a.lat, b.lat), alt: mix(a.alt, b.alt)}
 }
 
+func (p point) fromEquator() int32 { return max(p.lat, -p.lat) }
+
+// eastM is the length of a unit of longitude at a latitude.
+func eastM(lat int32) float64 {
+	return metresPerUnit * math.Cos(float64(lat)/unitsPerDegree*math.Pi/180)
+}
+
 // apartM is exact enough for points that are close, and never much too small.
 func apartM(a, b point) float64 {
-	lat := min(math.Abs(float64(a.lat)), math.Abs(float64(b.lat))) / unitsPerDegree * math.Pi / 180
-	east, north, up := float64(a.lng-b.lng)*metresPerUnit*math.Cos(lat), float64(a.lat-b.lat)*metresPerUnit, float64(a.alt-b.alt)/10
+	east, north, up := float64(a.lng-b.lng)*eastM(min(a.fromEquator(), b.fromEquator())), float64(a.lat-b.lat)*metresPerUnit, float64(a.alt-b.alt)/10
 	return math.Sqrt(east*east + north*north + up*up)
 }
 
@@ -86,26 +92,39 @@ type run []point
 func (r run) first() point { return r[0] }
 func (r run) last() point  { return r[len(r)-1] }
 
-// thin appends what must stay of r after its first point, by Douglas and Peucker's method.
-// It measures at each report's own time, so a drone that stops on a straight line keeps that stop.
-func (r run) thin(kept run) run {
-	worst, worstM := 0, toleranceM
+// thin returns the points that must stay, by Douglas and Peucker's method.
+func (r run) thin() run {
+	nearest := r[0].fromEquator()
+	for _, p := range r {
+		nearest = min(nearest, p.fromEquator())
+	}
+	return r.appendKept(run{r[0]}, eastM(nearest))
+}
+
+// appendKept leaves out the first point. It measures at each report's own time, so a drone that stops on a straight line keeps that stop.
+func (r run) appendKept(kept run, eastM float64) run {
+	if len(r) == 1 {
+		return kept
+	}
+	a, b := r.first(), r.last()
+	worst, worstSquare, perMS := 0, toleranceM*toleranceM, 1/float64(b.ms-a.ms)
 	for i := 1; i < len(r)-1; i++ {
-		if r[i].onGround != r[i-1].onGround || r[i].onGround != r[i+1].onGround {
+		p := r[i]
+		if p.onGround != r[i-1].onGround || p.onGround != r[i+1].onGround {
 			worst = i
 			break
 		}
-		if m := apartM(r[i], between(r.first(), r.last(), r[i].ms)); m > worstM {
-			worst, worstM = i, m
+		share := float64(p.ms-a.ms) * perMS
+		off := func(at, from, to int32) float64 { return float64(at-from) - share*float64(to-from) }
+		east, north, up := off(p.lng, a.lng, b.lng)*eastM, off(p.lat, a.lat, b.lat)*metresPerUnit, off(p.alt, a.alt, b.alt)/10
+		if square := east*east + north*north + up*up; square > worstSquare {
+			worst, worstSquare = i, square
 		}
 	}
-	switch {
-	case len(r) == 1:
-		return kept
-	case worst == 0:
-		return append(kept, r.last())
+	if worst == 0 {
+		return append(kept, b)
 	}
-	return r[worst:].thin(r[:worst+1].thin(kept))
+	return r[worst:].appendKept(r[:worst+1].appendKept(kept, eastM), eastM)
 }
 
 // piece is what one node has kept of some reports.
@@ -122,7 +141,7 @@ func seal(id index.ID, reports []point, crowded bool) (_ book.Put, firstMS int64
 	p, points, start := piece{crowded: crowded}, 0, 0
 	for i := 1; i <= len(reports); i++ {
 		if i == len(reports) || !reports[i].follows(reports[i-1]) {
-			thinned := run(reports[start:i]).thin(run{reports[start]})
+			thinned := run(reports[start:i]).thin()
 			p.runs, points, start = append(p.runs, thinned), points+len(thinned), i
 		}
 	}

@@ -81,6 +81,8 @@ type Result struct {
 	Detours, Missions int
 	// Exits counts the caught drones that took a way out.
 	Exits int
+	// Tracks counts the tracks that were judged.
+	Tracks int
 	// ZoneAnswers counts the queries beside imports of geozones, and Timelines the timelines, that were judged.
 	ZoneAnswers, Timelines int
 	// Reversals counts the calls that were repeated after a colleague had reversed them.
@@ -104,7 +106,7 @@ func (r *Result) String() string {
 	lines := append([]string{
 		r.Check.String(),
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
-		fmt.Sprintf("judged %d answers about bridged flights", r.BridgedAnswers),
+		fmt.Sprintf("judged %d answers about bridged flights, and %d tracks", r.BridgedAnswers, r.Tracks),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
 		fmt.Sprintf("repeated %d calls that a colleague had reversed, and shifted %d queues of flights", r.Reversals, r.ShiftedQueues),
 		fmt.Sprintf("%d flights took a detour and repeated their request, %d missions were read back, and %d drones took a way out", r.Detours, r.Missions, r.Exits),
@@ -293,6 +295,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	if keepsRoutes {
 		trusting.Go(func() { s.goRound(ctx, honest, r.journal) })
 		trusting.Go(func() { s.leave(ctx, honest, r.journal) })
+		trusting.Go(func() { s.retrace(ctx, honest, r.journal) })
 		trusting.Go(func() { s.fetchMissions(ctx, honest, r.journal) })
 	}
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
