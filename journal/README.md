@@ -212,7 +212,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [history](history.md) | History that costs a clearance nothing | In force |
 | [history-that-is-true](history-that-is-true.md) | History is right, or says that it does not know | Partly superseded by [three-times](three-times.md) |
 | [history-at-size](history-at-size.md) | What history costs at size | In force |
-| [flown-tracks](flown-tracks.md) | Keeping each flight's reports | Lost |
+| [flown-tracks](flown-tracks.md) | Each flight's track, thinned, in the book; conformance by the hour | In force |
 | [pages-in-parts](pages-in-parts.md) | A page is in order of place, and its body is written once | In force |
 | [settled-changes](settled-changes.md) | A change enters history once two providers have heard it | In force |
 | [news-beside-a-swarm](news-beside-a-swarm.md) | Telling news beside a swarm | In force |

@@ -1,7 +1,11 @@
 package pool
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
+
+	"filippo.io/age"
 
 	"github.com/airpact/airpact/internal/base/bucket"
 	"github.com/airpact/airpact/internal/node"
@@ -29,4 +33,30 @@ func (m *Member) Store(address bucket.Address) (*shipping.Store, error) {
 		return nil, err
 	}
 	return shipping.NewStore(b, first.Pool, m.ID, m.Secret), nil
+}
+
+// TrialStore is a folder in a local pool's, for all its providers' backups. Its key is never saved.
+type TrialStore struct {
+	Address bucket.Address
+	Key     *age.HybridIdentity
+}
+
+// NewTrialStore makes that folder.
+func (p *Pool) NewTrialStore() (*TrialStore, error) {
+	dir, err := filepath.Abs(filepath.Join(p.Dir, "shipped"))
+	if err != nil {
+		return nil, err
+	}
+	key, err := age.GenerateHybridIdentity()
+	return &TrialStore{bucket.Address{Store: dir}, key}, errors.Join(err, os.MkdirAll(dir, 0o700))
+}
+
+// ReceiveFrom has a node ship to the store once it starts. s may be nil.
+func (s *TrialStore) ReceiveFrom(n *Node) error {
+	config, err := node.ReadConfig(n.Dir)
+	if s == nil || err != nil {
+		return err
+	}
+	config.Backup = &shipping.Settings{Address: s.Address, Recipients: []string{s.Key.Recipient().String()}}
+	return config.Write(n.Dir)
 }

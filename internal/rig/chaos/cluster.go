@@ -27,7 +27,7 @@ type cluster struct {
 	network   *link.Network
 	journal   *journal
 	seed      uint64
-	store     *store // nil unless the run draws restores
+	store     *pool.TrialStore // nil unless the run draws restores
 
 	// Of the present round.
 	random  *rand.Rand
@@ -87,8 +87,8 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 			c.stop()
 		}
 	}()
-	if config.draws("restore") {
-		if c.store, err = newStore(ctx, filepath.Join(c.pool.Dir, "shipped"), config.Binary); err != nil {
+	if config.draws("restore") && canShip(ctx, config.Binary) {
+		if c.store, err = c.pool.NewTrialStore(); err != nil {
 			return nil, err
 		}
 	}
@@ -112,7 +112,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 
 // connect prepares a node's folder for the run.
 func (c *cluster) connect(n *pool.Node) error {
-	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0), c.store.receiveFrom(n))
+	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0), c.store.ReceiveFrom(n))
 }
 
 // route makes a node, which the network knows by the given name, dial its peers through proxies.

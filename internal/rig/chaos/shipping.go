@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -18,35 +17,12 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/drill"
-	"github.com/airpact/airpact/internal/admin/pool"
-	"github.com/airpact/airpact/internal/base/bucket"
-	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/shipping"
 )
 
-// store is one folder for all providers' backups.
-type store struct {
-	address bucket.Address
-	key     *age.HybridIdentity
-}
-
-// newStore returns nil for a program that cannot ship. An empty binary is this program.
-func newStore(ctx context.Context, dir, binary string) (*store, error) {
-	if ships := binary == "" || exec.CommandContext(ctx, binary, "backup-key", "--help").Run() == nil; !ships {
-		return nil, nil
-	}
-	key, err := age.GenerateHybridIdentity()
-	return &store{bucket.Address{Store: dir}, key}, errors.Join(err, os.MkdirAll(dir, 0o700))
-}
-
-// receiveFrom has a node ship to the store once it starts. s may be nil.
-func (s *store) receiveFrom(n *pool.Node) error {
-	config, err := node.ReadConfig(n.Dir)
-	if s == nil || err != nil {
-		return err
-	}
-	config.Backup = &shipping.Settings{Address: s.address, Recipients: []string{s.key.Recipient().String()}}
-	return config.Write(n.Dir)
+// canShip takes the program that the nodes run, or "" for this one.
+func canShip(ctx context.Context, binary string) bool {
+	return binary == "" || exec.CommandContext(ctx, binary, "backup-key", "--help").Run() == nil
 }
 
 // lateFlight was cleared after the backup by hand.
@@ -90,11 +66,11 @@ func (l *lostBook) fileUntilLost(ctx context.Context) error {
 
 // fetchShipped fetches the latest book, and proves it.
 func (l *lostBook) fetchShipped(ctx context.Context) error {
-	store, err := l.member.Store(l.store.address)
+	store, err := l.member.Store(l.store.Address)
 	if err != nil {
 		return err
 	}
-	request := shipping.Request{Keys: []age.Identity{l.store.key}, Flawed: func(flaw error) { l.journal.say("  cannot use %v", flaw) }}
+	request := shipping.Request{Keys: []age.Identity{l.store.Key}, Flawed: func(flaw error) { l.journal.say("  cannot use %v", flaw) }}
 	fetched, err := store.Fetch(ctx, request)
 	if several, _ := errors.AsType[*shipping.SeveralBooksError](err); several != nil { // A fault has cut the book short.
 		request.Book = several.Latest
