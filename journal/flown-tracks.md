@@ -1,30 +1,68 @@
 # Flown tracks
 
-> Not in force. This was built in 0e65078e, which was [set aside](work-set-aside.md), and it is dropped: nothing mended or backed up a track, and a large provider would store 49 GB a day.
-
 ## The problem
 
-Nodes kept only a drone's latest position, and after the landing that got 410. A nation's largest provider takes 33,000 reports a second on three nodes, and keeping them must not delay a clearance.
+Nodes kept only a drone's latest position, and after the landing that got 410. So a provider could not tell its regulator where a drone had been. A nation's largest provider takes 33,000 reports a second on three nodes, and keeping them must not delay a clearance.
 
 ## Options
 
-Only the last was built, so the others have no figures.
+| Design | Cost at that provider | Outcome |
+|---|---|---|
+| Every report, in a sorted file every 10 s at each node | 17 bytes and 400 to 500 ns a report, or 49 GB a day | Built in 0e65078e, and dropped. Nothing mended a copy, no backup had them, and after a restore a lost track read as a drone that had never reported |
+| The same, with its own mending and shipping | The same | Not built. It is a second replication and a second backup |
+| One record in the book at the landing | Least | Not built. A restart of the nodes in flight loses the whole track, and a day's survey has no bound in memory |
+| A thinned piece a minute, in the book | 1.3 bytes a report, or 3.8 GB a day | Chosen |
 
-| Design | Why not |
+The first design had ruled the book out, because every report would go through the log that a clearance waits for. That was the wrong guess. Thinning makes 33,000 reports into 550 records of 79 bytes, in three transactions a second. Copies, catching up, backups and restores then need no new rule.
+
+Keys start with the time, and not the flight. The store then only appends, expiry is one range, and a search by time reads one range. A flight's track takes a seek for each five minutes of its flight.
+
+## Thinning
+
+Douglas and Peucker's method, with each report measured against where the line puts the drone *at that time*. Measuring only the distance from the line would drop a hover, and "where was it at 10:42" would be wrong by any amount.
+
+| Fixes are out by up to | Bytes a minute, with the key |
 |---|---|
-| Batches in the book | A clearance waits for the book's log. Its store has random keys and 4 MiB memtables, and every backup and catch-up would carry the reports |
-| One record in the book at the landing | The same bytes, and a restart in flight loses the track |
-| A second Pebble store at each node | It compacts data that never changes, and the book needs much code to survive Pebble's failures |
-| A sorted file every 10 s at each node | Chosen |
+| 1 m | 79 |
+| 50 m, so that every report is kept | 494 |
 
-Each report already goes to all of its provider's nodes, so they have their copies with no new message. A read joins them, which covers a node that was down. The price is that nothing mends a copy, and no backup has them.
+Those are from `TestAMinuteTakesLittleDisk`, whose drone turns or stops every 20 s on average.
 
-The verdict on a report travels with it, as one byte. Judging it again later would need the plan of that moment, and would disagree with the answer round a change of plan.
+## Three nodes, one copy
 
-## Cost
+Each report already goes to all of its provider's nodes. A piece is cut by the reports' own dates, so nodes that heard the same make the same bytes, under a key that has their digest. The leader writes its own, and the others write only what the book lacks 5 s later.
 
-`go test ./internal/provider/flown -bench Reports -benchtime 5x -cpu 1` notes and saves the reports of 33,000 drones. Three runs on a shared AMD EPYC took 396, 472 and 503 ns a report, syncs included, and stored 17 bytes. At that rate it is under 2% of a core, and 49 GB a day. The effect on the peak's p99 was not measured.
+| Tried on paper | Why not |
+|---|---|
+| Cutting by the node's clock | A drone whose clock is 3 s slow has its reports race each cut, and every minute is stored three times |
+| Keeping only the copy with the most reports | It may lack the one report that was outside the plan |
+| Merging two copies' points into one line | One copy's stray point bends the other's straight minute, which breaks the stated error |
 
-## A wrong first rule
+So a reader keeps both legs, unless one is within the tolerance of the other. That is why thinning has 2.4 m of the stated 5 m.
 
-Hours were first deleted by pool time, one at each look. Clocks that ran a year ahead would then have deleted an hour of tracks every five minutes. An hour's age is now the number of hours in which the node has run since.
+## Lost, or silent
+
+A mark on each track that has been lost would need whoever loses it to know. So the proof is the other way round: a node vouches for a time once the book has all its pieces of that time, and any hole that nobody vouches for is lost. A restore, a cut, a crash of every node, expiry and the time before the gate all come out right by that one rule.
+
+At first any pause in listening threw away the two minutes that a node had yet to vouch for. Every election would then have turned true silences into losses. A node now keeps each finished stretch, and drops them only if its book is replaced.
+
+What it cannot see: a report that only one node heard, because the links to both siblings dropped it, is missing if that node then dies within 80 s.
+
+## Conformance
+
+The share comes from the timelines' states, as ASTM F3548 counts it, and not from each report's verdict. So silence counts against an operator, and no message between nodes has changed.
+
+Reading a month of timelines when asked was not built. Flights expire after 30 days, so a month of 31 could never have been whole, and the largest provider has about 90 million flights in one. Adding each flight to a total as it closes needs "exactly once" through forks and restores. Adding up each hour from scratch needs nothing, since doing it twice gives the same.
+
+## What it costs
+
+The machine had a load of 60 to 100 on its 32 cores, so only processor time is given.
+
+| Measure | Result |
+|---|---|
+| `BenchmarkReports` in `tracks`: 33,000 drones for 300 s, with thinning and encoding | 0.68, 0.75 and 0.61 µs a report, or about 2% of a core at each node |
+| The same with a cosine for each point, and not for each run | 1.02 µs, in one run |
+| `BenchmarkReports` in `api`: 1.1 million reports through HTTP with the client, with tracks | 30.2, 27.6 and 24.9 s |
+| The same beside it, without | 30.4, 27.1 and 25.5 s |
+
+Neither has the book's writes. Most of the rest is misses of the cache, in finding a flight's buffer.

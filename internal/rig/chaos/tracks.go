@@ -39,7 +39,7 @@ func (s *street) retrace(ctx context.Context, stop <-chan struct{}, j *journal) 
 func (s *street) trackRound(ctx context.Context, round int, j *journal) error {
 	const slots, apartDegrees, altitudeM = 400, 0.1, 500
 	p := s.providers[rand.N(len(s.providers))]
-	home, node := p.unrecorded, p.once.At(rand.N(len(p.Nodes)))
+	home, node := p.unrecorded, p.once.WithToken(p.Credentials.Provider).At(rand.N(len(p.Nodes)))
 	flight, now := uuid.NewString(), time.Now().Truncate(time.Second)
 	centre := client.LngLat{math.Remainder(s.centre[0]+apartDegrees*float64(round%slots), 360), s.centre[1] - 3*awayDegrees}
 	plan := client.Volume{Circle: &client.Circle{Center: centre, RadiusM: 100}, FloorM: altitudeM - 20, CeilingM: altitudeM + 20, Start: now, End: now.Add(10 * time.Minute)}
