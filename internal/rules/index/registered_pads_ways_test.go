@@ -152,3 +152,34 @@ func TestPadsMakeNoFenceAndTakeNoRivalsSite(t *testing.T) {
 	p.file("b", flight("in a region that is not its own", disc(5000, 5000, 30, 0, hour)))
 	p.putPad(Created, "a", padAt("at home", 5000, 5000))
 }
+
+func TestAPadMayBeRegisteredBeforeAnyClockIsReadAndAtTheEndsOfTheMap(t *testing.T) {
+	emptyPool(t, sharedCity).putPad(Created, "b", padAt("early", farCity+15_000, 1000))
+	for _, middle := range []geo.LngLat{{Lng: 180, Lat: 0}, {Lng: -179.9999, Lat: -70}, {Lng: 10, Lat: 89.99}} {
+		w := waysOf(&Pad{Space: plan(geo.Volume{Center: middle, RadiusM: 30, CeilingM: 60, End: 1})})
+		beside := geo.Volume{Center: geo.LngLat{Lng: middle.Lng, Lat: middle.Lat - 0.005}, RadiusM: 100, CeilingM: 150, End: 1}
+		require.InDelta(t, 0.08, float64(w.share(plan(beside), 0, nil))/allWays, 0.07, "%v", middle)
+	}
+}
+
+// A rival's delivery of twenty volumes passes 400 m from the middle of a hub.
+func BenchmarkPassingAHub(b *testing.B) {
+	var volumes []geo.Volume
+	for k := range int64(20) {
+		volumes = append(volumes, rectangle(float64(hubX-2500+250*k), hubY+400, 250, 30, 15*k*second, (15*k+45)*second))
+	}
+	for _, count := range []int{0, 24} {
+		p, passing := newPool(b), plan(volumes...)
+		for k := range count {
+			xM, yM := onRing(float64(k)/2, 300)
+			p.putPad(Created, "a", padAt(k, xM, yM))
+		}
+		r := p.state.Load().rules.Load()
+		b.Run(fmt.Sprint(count, " pads"), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				r.padsNear("b", passing)
+			}
+		})
+	}
+}

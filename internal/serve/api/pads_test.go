@@ -12,6 +12,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func registration(number int) client.PadRequest {
@@ -127,4 +128,37 @@ func TestOutrankingIsLimitedAndCounted(t *testing.T) {
 	require.Len(t, list.Outrankings, 1)
 	list.Outrankings[0].LatestTime = time.Time{}
 	require.Equal(t, client.Outranking{By: "bravo", Of: "alpha", Plans: 1, Flights: 1, Latest: medical.Reservation}, list.Outrankings[0])
+}
+
+func TestADetourGoesRoundPads(t *testing.T) {
+	pool := providertest.New(t, providertest.Options{BookVersion: 6})
+	alpha, bravo, ctx := serve(t, pool, "alpha-1"), serve(t, pool, "bravo-1"), t.Context()
+	for _, lng := range []float64{0.0492, 0.05, 0.0508} {
+		inTheWay := client.PadRequest{Circle: client.Circle{Center: client.LngLat{lng, 0.009}, RadiusM: 50}, FloorM: 220, CeilingM: 280, Group: 7}
+		require.NoError(t, errOf(alpha.owner.PutPad(ctx, uuid.NewString(), inTheWay)))
+	}
+	request := client.FlightRequest{Route: delivery(0.05, []float64{50}), Detour: &client.DetourRequest{ExtraM: 1000}}
+	refusal := failure(t, 409, errOf(bravo.operator.File(ctx, "f", request)))
+	require.Equal(t, client.CodePadClosed, refusal.Code)
+	require.NotNil(t, refusal.Detour)
+	request.Detour.Take = true
+	require.NotNil(t, file(t, bravo.operator, "f", request).Detour)
+	require.NoError(t, errOf(bravo.operator.Cancel(ctx, "f")))
+
+	// The shorter way round a rival's flight would cross the pads that are kept from this operator.
+	wall := pad(0)
+	wall.Circle, wall.FloorM, wall.CeilingM = &client.Circle{Center: client.LngLat{0.0535, 0.009}, RadiusM: 250}, 0, 1000
+	file(t, alpha.emergency, "wall", plan(wall))
+	request.Route = delivery(0.0525, []float64{50})
+	require.NotNil(t, file(t, alpha.operator, "own", request).Detour)
+}
+
+func TestPadsWaitForTheGate(t *testing.T) {
+	pool := providertest.New(t, providertest.Options{Charter: func(c *charter.Charter) { c.SetInForce(5) }})
+	n, ctx := serve(t, pool, "alpha-1"), t.Context()
+	require.ErrorContains(t, errOf(n.owner.PutPad(ctx, uuid.NewString(), registration(0))), "pool version 6")
+	require.ErrorContains(t, errOf(n.owner.ChangeOperator(ctx, "@operator", client.OperatorChange{PadGroups: &[]int{1}})), "pool version 6")
+	list, err := n.operator.Pads(ctx)
+	require.NoError(t, err)
+	require.Empty(t, list.Pads)
 }
