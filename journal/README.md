@@ -145,6 +145,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [missions](missions.md) | A flight keeps its granted route, and gives it back | In force |
 | [detours](detours.md) | The search for a way round, and what makes it safe | In force |
 | [way-out-offered](way-out-offered.md) | A read offers a caught drone its way out, and a change takes it | In force |
+| [answers-to-act-on](answers-to-act-on.md) | Saying how a position misses its plan, and which pad was granted | In force |
 | [shifts](shifts.md) | Moving a day's flights at once | In force |
 | [geozones](geozones.md) | Restrictions, and reading geozones | Partly superseded by [switching-editions](switching-editions.md) |
 | [imports-beside-other-changes](imports-beside-other-changes.md) | What an import left alone | Superseded by [switching-editions](switching-editions.md) |

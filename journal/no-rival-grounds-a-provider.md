@@ -44,6 +44,8 @@ The first limit was a third, measured by boxes. On paper it refused a slanting c
 
 The threshold for lingering was first 10 s. A rival's busy corridor straight over a pad would then have been cut to about a dozen flights an hour, which gives the pad's owner a weapon. At four minutes a determined rival can still build a ring from some hundreds of brief plans. No rule that looks at plans can tell those from traffic, so that case is left to priority and to the majority.
 
+The trial was repeated on a local pool, with 24 pads on a ring of 300 m. The twelve circles were refused together. Filed one by one, one was granted. Orders then left for all four points of the compass.
+
 ## Pads as a weapon
 
 The gap of 200 m was thought to keep one provider from ringing another's pad. It does not: 57 pads in three storeys enclose it for good. So a provider's pads are held to the same half. The quota of 256 would also have made a wall 12 km long and 120 m high, so a row of pads ends within 1,500 m.
@@ -60,13 +62,16 @@ A budget for each day was not built. It would refuse the last real emergency of 
 
 ## Cost
 
-On a shared machine at a load average of about 60:
+These are the middle of three runs on a shared machine, by `go test ./internal/rules/index -run XXX -bench 'PassingAHub|BenchmarkPads'`.
 
-| What | How | Result |
-|---|---|---|
-| An ordinary write, with no pads | A profile of `BenchmarkOrderedStep` at 300,000 volumes | The new code had 0.02 s of the 9.8 s in `Prepare` and `Apply` |
-| Looking among 6,400 pads, for ten volumes | `BenchmarkPads` | 1.6 µs, ahead of the plan's turn unless a window moves it |
-| Registering one more of those | The same | 0.24 ms to copy the register, for which, with its checks, it pays a toll of 4 ms |
+| What | Result |
+|---|---|
+| A write in a pool with no pads | 3 ns, and no allocation |
+| Looking among 6,400 pads, for ten volumes | 5.0 µs. It was 1.6 µs before the ways were counted |
+| A rival's twenty volumes that pass 400 m from a hub of 24 pads | 40 µs |
+| Copying a register of 6,400, for one more | 0.23 ms, for which, with its checks, it pays a toll of 4 ms |
+
+The look is made ahead of the plan's turn. At first a window that moved the plan made it again, in the ordered step. But it is the same at every delay, so the survey now keeps it. Only a plan that enters a pad or lingers costs more at its turn, and that is drawn from its provider's budget.
 
 Pads are sorted by latitude and not put in a tree, since each registration would have rebuilt the tree in the ordered step.
 
@@ -92,3 +97,7 @@ Changes then still added up: two of three hours each outranked the patrol for si
 | What it adds, and the kept volumes that outrank anything | Chosen |
 
 A kept volume that is over a limit by itself is left out, since no change can have added it. Time counts from now, so a long rescue can be extended as it goes. Many plans still add up, and are counted for all to see.
+
+## Left out
+
+The first version kept a private reason with each priority, as a second line of the flight's details. It was not carried over, since `details` can hold one. Its operators' groups were a field of each caller. They are now read from the book only when a plan enters a pad that has a group, so callers can still be compared.

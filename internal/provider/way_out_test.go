@@ -10,6 +10,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/pads"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -97,8 +98,9 @@ func TestAWayOutPassesOtherFlightsOrElseLands(t *testing.T) {
 }
 
 func TestAWayOutKeepsClearOfARivalsPad(t *testing.T) {
-	inPool(t, options{BookVersion: 6}, func(w world) {
-		owner, b := w.Node("alpha-1"), w.Node("bravo-1")
+	sharedRegion := func(c *charter.Charter) { c.Providers[1].Region = c.Providers[0].Region }
+	inPool(t, options{BookVersion: 6, Charter: sharedRegion}, func(w world) {
+		a, owner := w.Node("alpha-1"), w.Node("bravo-1")
 		v := w.disc(0.0075, 0, 40).Volume(0)
 		v.FloorM, v.CeilingM = 100, 160
 		space, err := geo.NewPlan([]geo.Volume{v})
@@ -106,11 +108,11 @@ func TestAWayOutKeepsClearOfARivalsPad(t *testing.T) {
 		registrar := pads.Registrar{Index: owner.Index, Fresh: owner.Fresh, Writer: owner.Writes}
 		_, err = registrar.Put(w.ctx(), provider.Caller{Provider: true}, index.Pad{ID: index.ID{2}, Space: space})
 		require.NoError(w, err)
-		w.caughtBy(b, func(*client.Route) {})
-		way := w.wayOut(b)
+		w.caughtBy(a, func(*client.Route) {})
+		way := w.wayOut(a)
 		require.Equal(w, client.WayExit, way.Kind)
 		require.Greater(w, way.DistanceM, 365.0, "it does not go straight back")
-		w.take(b, way)
+		w.take(a, way)
 	})
 }
 

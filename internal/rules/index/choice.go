@@ -163,7 +163,7 @@ func (ch *choice) clears(o option) bool {
 	if o.meter.Over() || o.blocked(o.hits) || len(ch.rules.barring(ch.party, o.rivalry.priority, o.shape.Plan)) > 0 {
 		return false
 	}
-	return o.rivalry.priority > 0 || !ch.rules.padsNear(ch.party, o.shape.Plan).matter()
+	return o.rivalry.priority > 0 || !o.padsNear(ch.rules, ch.party).matter()
 }
 
 // holds is catchUp for the whole search. Its course depends on which options were blocked, so none of that may change.

@@ -84,6 +84,21 @@ func (r *rules) padsNear(party string, p *geo.Plan) nearPads {
 	return nearPads{r.pads.entered(p, geo.Always, closed, func(*Pad, int) bool { return false }) != nil, r.pads.lingeredBy(party, p)}
 }
 
+// knownPads is how one plan stands to one register.
+type knownPads struct {
+	nearPads
+	plan     *geo.Plan
+	register *padRegister
+}
+
+// padsNear is the same at every delay. So it is worked out ahead, and stays out of the ordered step when a window moves the plan.
+func (v *survey) padsNear(r *rules, party string) nearPads {
+	if v.pads.plan != v.asked || v.pads.register != r.pads {
+		v.pads = knownPads{r.padsNear(party, v.asked), v.asked, r.pads}
+	}
+	return v.pads.nearPads
+}
+
 // MayMeetPads reports whether a rival's pad could refuse party's plan at some time.
 func (x *Index) MayMeetPads(party string, p *geo.Plan) bool {
 	return x.state.Load().rules.Load().padsNear(party, p).matter()

@@ -94,6 +94,8 @@ type survey struct {
 	barred int64
 	// barredLater are further delays, in order of their starts, that bring a volume which is over back onto a place, or meet a closure.
 	barredLater []delays
+	// pads is what padsNear last found.
+	pads knownPads
 }
 
 // hit is an entry that a plan overlaps.
