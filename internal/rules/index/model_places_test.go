@@ -110,12 +110,18 @@ func stretch(p *geo.Plan, after int64) (start, end int64) {
 	return start, end
 }
 
-// closedTo returns the regions whose terms refuse the part of a plan after a time.
+// closedTo returns the regions whose terms or pads refuse the part of a plan after a time.
 func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) []string {
-	return closedAt(p, party, c, whole, 0, after)
+	closed := closedAt(p, party, c, whole, 0, after)
+	for _, pad := range brutePads(p, party, c, whole, after) {
+		if c.Priority == 0 && !slices.Contains(closed, pad.Owner) {
+			closed = append(closed, pad.Owner)
+		}
+	}
+	return closed
 }
 
-// closedAt is closedTo for the plan at a delay. A volume is excused, or not, as it is with no delay.
+// closedAt is closedTo for terms alone, which a delay can wait out. A volume is excused, or not, as it is with no delay.
 func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int64) (closed []string) {
 	old, now, present := p.Get(c.ID), p.Now(), p.Present()
 	for _, provider := range p.Charter().Providers {
@@ -147,11 +153,6 @@ func closedAt(p pool, party string, c *Commit, whole *geo.Plan, delay, after int
 			return barred(delayed, c.Priority, after) && v.Start >= landsAt && !held
 		}) {
 			closed = append(closed, provider.ID)
-		}
-	}
-	for _, pad := range brutePads(p, party, c, whole, after) {
-		if c.Priority == 0 && !slices.Contains(closed, pad.Owner) {
-			closed = append(closed, pad.Owner)
 		}
 	}
 	return closed

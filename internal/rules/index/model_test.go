@@ -274,27 +274,28 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 func TestAgainstBruteForce(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		p, m := newPool(t), model{}
-		if rapid.Bool().Draw(t, "tight") {
-			p = newPool(t, tightQuotas)
-		}
-		p.Observe(m)
-		g := newTraffic(p, rapid.Uint64().Draw(t, "seed"))
-		for range rapid.IntRange(100, 250).Draw(t, "commands") {
-			party, c := g.next()
-			if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
-				m.checkCommit(t, p, party, commit)
-			} else if _, ok := c.(*Activate); ok {
-				if v := p.send(party, c); v.Outcome == Done || v.Outcome == Refused {
-					m.checkActivation(t, p, v)
-				}
-			} else {
-				p.send(party, c)
-			}
-			m.checkQuery(t, p, plan(g.volume()))
-		}
-		require.NoError(t, p.Verify())
+		g := newTraffic(newPool(t), rapid.Uint64().Draw(t, "seed"))
+		g.compareWithModel(t, rapid.IntRange(100, 250).Draw(t, "commands"))
 	})
+}
+
+func (g *traffic) compareWithModel(t require.TestingT, commands int) {
+	p, m := g.pool, model{}
+	p.Observe(m)
+	for range commands {
+		party, c := g.next()
+		if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
+			m.checkCommit(t, p, party, commit)
+		} else if _, ok := c.(*Activate); ok {
+			if v := p.send(party, c); v.Outcome == Done || v.Outcome == Refused {
+				m.checkActivation(t, p, v)
+			}
+		} else {
+			p.send(party, c)
+		}
+		m.checkQuery(t, p, plan(g.volume()))
+	}
+	require.NoError(t, p.Verify())
 }
 
 // told is a verdict as text, with each entry as its digest.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -157,6 +158,35 @@ func (g *traffic) padCommand() (party string, c Command) {
 		pad = Pad{ID: pad.ID}
 	}
 	return pick(r, "a", "b"), &PutPad{Basis: g.Seq(), Pad: pad}
+}
+
+func TestPadsAndOutrankingAgainstBruteForce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		p := newPool(t)
+		if seed%2 == 0 {
+			p = newPool(t, tightQuotas)
+		}
+		g := newTraffic(p, seed)
+		g.hasPads = true
+		g.compareWithModel(t, 200)
+	}
+}
+
+func TestVerdictsOnPadsDoNotDependOnWhenPrepareRan(t *testing.T) {
+	t.Parallel()
+	hemmed := 0
+	for seed := range uint64(12) {
+		first, second := newPool(t), newPool(t)
+		g := newTraffic(first, seed)
+		g.hasPads, g.lingers = true, true
+		log, want := g.record(400)
+		requireSameVerdicts(t, second, log, want, rand.New(rand.NewPCG(seed, 2)), []int{3, 20, 300}[seed%3])
+		require.Equal(t, first.snapshot(), second.snapshot())
+		second.reload()
+		hemmed += len(slices.DeleteFunc(want, func(v *Verdict) bool { return !v.PadsHemmed }))
+	}
+	require.Positive(t, hemmed)
 }
 
 // The plan starts at one of its provider's pads. Each of 25 providers has 256 pads, in 40 metros.

@@ -20,6 +20,8 @@ type traffic struct {
 	rng *rand.Rand
 	// names is the number of ids in use, which slide along so that flights get replaced.
 	names, sent int
+	// hasPads adds pads and overlapping regions, and lingers makes some volumes long enough to block their ways.
+	hasPads, lingers bool
 }
 
 func newTraffic(p pool, seed uint64) *traffic {
@@ -39,6 +41,9 @@ func (g *traffic) volume() geo.Volume {
 	}
 	v.FloorM = pick(r, 0.0, 0, 50)
 	v.CeilingM = v.FloorM + pick(r, 50.0, 100)
+	if g.lingers && r.IntN(3) == 0 { // It is too high to enter a pad, but may roof one.
+		v.FloorM, v.CeilingM, v.End = MaxPadHeightM, 100, v.End+20*minute
+	}
 	return v
 }
 
@@ -82,7 +87,7 @@ func (g *traffic) next() (party string, c Command) {
 		party = pick(r, old.Owner, old.Owner, old.Custodian)
 	}
 	switch n := r.IntN(100); {
-	case n < 3:
+	case n < 3 && g.hasPads:
 		return g.padCommand()
 	case n < 45:
 		c = g.commit(party, id, old)
@@ -119,6 +124,9 @@ func (g *traffic) housekeeping() Command {
 	case 2:
 		return g.amendment(func(c *charter.Charter) {
 			c.Providers[0].Region, c.Providers[1].Region = c.Providers[1].Region, c.Providers[0].Region
+			if !g.hasPads {
+				return
+			}
 			// Another provider comes to serve a part of this sky too, or leaves it.
 			if p := &c.Providers[g.sent%len(parties)]; p.MorePolygons == nil {
 				p.MorePolygons = [][][2]float64{outlineOf(rectangle(stripM-200.5, 900.5, 400, 400, 0, 1))}
