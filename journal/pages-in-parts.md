@@ -24,7 +24,9 @@ The body is synced half a megabyte at a time, as snapshots are, so a log's sync 
 
 `BenchmarkAMinute` has 30,000 flights of 11 volumes, and ten pages. On a busy machine a first question about a circle of 1.5 km took 136 ms, where opening the whole minute took 992.
 
-MEASURED
+`airpact bench nation --providers 3 --nodes 1 --scale 0.06 --duration 135s` has 6,000 drones. In one run of each build, a page's file had 1.3 to 5.7 MB before, and its body 1.3 to 3.5 MB after. Each node wrote that up to five times a minute, and now writes it once, with heads of about 550 bytes.
+
+**That this caused the stalls is not shown.** Both runs were void, on a machine with a load of 60 to 120, and the turn did not stand out in a node's processor time for each second. The system counted up to 160 MB a second as written by one node, all through the minute. That is far more than its logs hold, and may only be how large pages of the cache are counted. It should be looked at on a quiet disk, by the disk's own counters.
 
 ## What is left
 
