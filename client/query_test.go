@@ -189,6 +189,7 @@ func TestStreamsAreSpreadOverTheNodesThatHoldNoSeat(t *testing.T) {
 
 func TestAFrozenSeatSoonLosesItsPreference(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // A probe may outlast its call.
 		sky := new(emptySky)
 		c := sky.client(t, "mirror", "seat")
 		ask(t, c)

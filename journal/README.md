@@ -181,6 +181,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [named-calls](named-calls.md) | A repeat finds its first try by the call's name | In force |
 | [idempotency-key](idempotency-key.md) | One key stands for three headers | In force |
 | [client-packages](client-packages.md) | Clients in three languages, which leave a frozen node | In force |
+| [leaving-a-node](leaving-a-node.md) | A client leaves a frozen node in a quarter of a second, and finds an added one | In force |
 | [spreading](spreading.md) | How clients spread over a provider's nodes | In force |
 | [http-server](http-server.md) | Why the server was built on fasthttp | Replaced by [parked-calls](parked-calls.md), which keeps its parser |
 | [parked-calls](parked-calls.md) | Why no goroutine waits for a query, and why the protocol stays HTTP/1.1 | In force |

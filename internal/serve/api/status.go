@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/replica"
@@ -81,6 +82,24 @@ func (s *Server) getEvidence(_ context.Context, c *Call) error {
 }
 
 func answerEmpty(_ context.Context, c *Call) error { return c.JSON(http.StatusOK, struct{}{}) }
+
+// getHealth also says how busy the node is, and where its siblings are, so that a client finds one that has been added.
+func (s *Server) getHealth(ctx context.Context, c *Call) error {
+	if s.provider == nil {
+		return answerEmpty(ctx, c)
+	}
+	c.tellLoad()
+	if own := s.config.Index.Charter().Provider(s.provider.ID()); own != nil {
+		var urls []string
+		for _, n := range own.Nodes {
+			if !n.Leaving {
+				urls = append(urls, n.URL)
+			}
+		}
+		c.Writer.Header().Set(client.NodesHeader, strings.Join(urls, " "))
+	}
+	return answerEmpty(ctx, c)
+}
 
 func (s *Server) getReady(ctx context.Context, c *Call) error {
 	if status := s.Status(); !status.Ready || s.provider.Backups.Closed() {
