@@ -28,3 +28,13 @@ func TestKnownIssueAShiftIsForgottenAfterTooManyOthers(t *testing.T) {
 	}
 	known.Issue(t, p.HasBegun(first), "a shift is forgotten after %d others", maxDeeds)
 }
+
+func TestKnownIssueBriefPlansRingAHub(t *testing.T) {
+	p, granted := withHub(t), 0
+	for k := range int64(30) {
+		if p.send("b", p.fresh(flight(k, ring(560, 2*k*minute, 2*(k+1)*minute)...))).Outcome == Created {
+			granted++
+		}
+	}
+	known.Issue(t, granted < 30, "%d plans of two minutes each ring a hub for an hour", granted)
+}
