@@ -46,7 +46,7 @@ So loading needs about 1 s, and the replay decides the rest. The log could grow 
 | Before | 6.0 s | 7.0 s | 993 |
 | After | 4.4 s | 4.1 s | 0 |
 
-**That is one run each.** Two more of each never ended, and were stopped after five minutes. Both builds began from a snapshot of about 100 MB and about as much log, which is the new rule's longest and far from the old one's. So the run shows the bulk load, and says little of the rule. Neither leader resigned. The target of 3 s at 300,000 volumes was not measured again.
+**That is one run each.** Two more of each never ended, and were stopped after five minutes. They had reused a `--dir`. At a small scale that does the same: the first run's marks show that every disk has been put back, so the pool rightly waits for an administrator. The benchmark now removes those marks from a fresh copy. Both builds began from a snapshot of about 100 MB and about as much log, which is the new rule's longest and far from the old one's. So the run shows the bulk load, and says little of the rule. Neither leader resigned. The target of 3 s at 300,000 volumes was not measured again.
 
 ## Not built
 

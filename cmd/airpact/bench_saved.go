@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rig/sim"
 )
 
@@ -85,8 +86,14 @@ func (f *benchFlags) copySavedPool(dir string) (*pool.Pool, error) {
 		return nil, fmt.Errorf("copy the pool in %s: %w", f.config.Preloaded, err)
 	}
 	p, err := pool.Open(dir)
-	if err == nil && f.binary != "" {
+	if err != nil {
+		return nil, err
+	}
+	if f.binary != "" {
 		p.Binary = f.binary
+	}
+	for _, n := range p.Nodes { // By the marks of an earlier run in this folder, every disk would have been put back.
+		err = errors.Join(err, node.RemoveMarks(n.Dir))
 	}
 	return p, err
 }
