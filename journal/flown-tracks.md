@@ -66,3 +66,18 @@ The machine had a load of 60 to 100 on its 32 cores, so only processor time is g
 | The same beside it, without | 30.4, 27.1 and 25.5 s |
 
 Neither has the book's writes. Most of the rest is misses of the cache, in finding a flight's buffer.
+
+### The peak
+
+`bench peak --duration 25s` ran on 32 cores, in turn without tracks and with both tracks and `--ship`. The host was taken by others, so **the generator marked all six runs void**, and they do not show that the p99 is unchanged. That is still to be measured.
+
+| In order | Seconds that the cores waited for the host | Clearance p99, ms | Nodes' cores |
+|---|---|---|---|
+| Without | 1,028 | 2,541, with 3,239 requests failed | 12.9 |
+| With | 524 | 1,490 | 12.5 |
+| Without | 438 | 250 | 13.5 |
+| With | 295 | 126 | 14.6 |
+| Without | 171 | 43.2 | 14.2 |
+| With | 64 | 43.6 | 14.5 |
+
+The wait follows the host, and not the build. The last pair's cores differ by 2%. Its second run had a calmer host and no better p99, so a cost in the tail is not ruled out. The first thing to look at is that a shipper reads the whole index twice every 3 s.

@@ -55,7 +55,7 @@ Five providers of one node each shipped to SeaweedFS 4.18 on loopback, on a busy
 | Sending, with encryption | 0.37 | 0.3% |
 | Copying writes, the only part for which the book waits | 0.16 | 0.1% |
 
-That leaves out its share of garbage collection. The keys were X25519; they are now age's post-quantum ones, which were not measured. The store took 153 MB for about 99,600 writes, the preload's included. Fetching one provider's 19 MB took 0.6 s. Waits were not compared, since the machine was busy.
+That leaves out its share of garbage collection. The keys were X25519; they are now age's post-quantum ones, which were not measured. The store took 153 MB for about 99,600 writes, the preload's included. Fetching one provider's 19 MB took 0.6 s. Waits were not compared, since the machine was busy. [A later try](flown-tracks.md#the-peak) was void too.
 
 A book of 2 GB, in 33,333 flights with details that hardly compress, went to SeaweedFS 4.18 on loopback and back (`AIRPACT_BOOK_MB=2000`, `TestALargeBookComesBackFromS3`). The provider had one node, and the machine was shared with other work.
 

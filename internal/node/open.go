@@ -164,7 +164,7 @@ func (n *node) openProvider() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.provider.Close, n.renewZones(), n.flushTracks)
+	n.closers = append(n.closers, n.provider.Close, n.renewZones())
 	return nil
 }
 
