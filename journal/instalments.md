@@ -41,6 +41,15 @@ An edition of up to 200 zones is written at once, as before, since it needs fewe
 | Before | 511 ms | 511 ms |
 | After | 24 ms for the switch, and 1.4 ms for nine parts in ten | 639 ms |
 
+On real processes, with five providers of one node each, an edition renamed all of 50,000 zones while a rival filed every 50 ms. The machine had a load of 120 to 280 on 32 cores.
+
+| | The rival's slowest clearance, s |
+|---|---|
+| Before | 2.98, 2.99 |
+| After | 0.46, 0.23, 0.41 |
+
+The p99 was not measured on a quiet machine, so the target is not shown to be met. Nor is it known how much of what is left is the switch, and how much the machine.
+
 ## The price
 
 - A plan can be refused by a zone of either edition for those seconds, and a departure window can be delayed by both. A refusal may name a cover.
