@@ -83,3 +83,11 @@ So the manual asks for physical ids.
 - **The alarm ends with its cause,** where others stay for ten minutes. It says what is so now, and is evidence of nothing.
 - **A benchmark's own pool starts spread,** each provider one zone further on. Waiting for placement would add 10 s to every run. On any other pool it waits until no seat means to move.
 - **One command does not end `majority`; each of the two providers has one.** On real processes, answers stayed `majority` after the first retirement, and were certified after the second. A provider cannot vouch for its nodes just after a change of the charter.
+
+## What was checked
+
+- On real processes, a zone with two seats was destroyed with its disks. All five providers cleared a flight within 0.4 and 0.5 s in two runs, as `majority`, and lost none.
+- The simulation cuts off or destroys each zone at every 5 ms of an offered move and of a handover. Only a zone with three seats, old or new, may stop the pool. That needed [announcements](announced-heirs.md).
+- Its schedules of zones found [a mirror that went on waiting for its dead seat](bugs/stale-probe-keeps-a-dead-seat.md).
+- Each rule was switched off in turn, to see its test fail. At first three did not: the tests of a certified log, of a recovery that heeds an announcement, and of the wait for witnesses. In the first two another rule had covered for the one under test, and the third had no test.
+- `chaos --faults zone` lost eight zones in 90 s, with no wrong answer. Its longest stall was 0.9 s, on a busy machine. Other fault runs name no zones, since their scripts expect seats to stay where they are.
