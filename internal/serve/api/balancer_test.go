@@ -10,10 +10,18 @@ import (
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
-// balancer drops the answer to a write that has succeeded, and sends that write again once meanwhile has had it.
-type balancer struct{ meanwhile func(*http.Request) }
+// balancer drops the answer to the first write that succeeds, and sends that write again once meanwhile has run.
+// From then on its requests bear the token that meanwhile has returned.
+type balancer struct {
+	meanwhile func() string
+	token     string
+}
 
-func (b balancer) RoundTrip(r *http.Request) (*http.Response, error) {
+func (b *balancer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if b.token != "" {
+		r = r.Clone(r.Context())
+		r.Header.Set("Authorization", "Bearer "+b.token)
+	}
 	response, err := http.DefaultTransport.RoundTrip(r)
 	if err != nil || r.Method == http.MethodGet || response.StatusCode >= http.StatusMultipleChoices {
 		return response, err
@@ -23,8 +31,8 @@ func (b balancer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if again.Body, err = r.GetBody(); err != nil {
 		return nil, err
 	}
-	b.meanwhile(again)
-	return http.DefaultTransport.RoundTrip(again)
+	b.token = b.meanwhile()
+	return b.RoundTrip(again)
 }
 
 func TestABalancersRepeatThatIsTurnedAwayHidesNoWrite(t *testing.T) {
@@ -35,8 +43,8 @@ func TestABalancersRepeatThatIsTurnedAwayHidesNoWrite(t *testing.T) {
 		require.NoError(t, err)
 		return issued
 	}
-	fileUrgently := func(token, flight string, number int, meanwhile func(*http.Request)) error {
-		c, err := client.New(client.Config{URLs: []string{n.web.URL}, Token: token, Transport: balancer{meanwhile}, NoRetry: true})
+	fileUrgently := func(token, flight string, number int, meanwhile func() string) error {
+		c, err := client.New(client.Config{URLs: []string{n.web.URL}, Token: token, Transport: &balancer{meanwhile: meanwhile}, NoRetry: true})
 		require.NoError(t, err)
 		urgent := plan(pad(number))
 		urgent.Priority = 1
@@ -44,10 +52,16 @@ func TestABalancersRepeatThatIsTurnedAwayHidesNoWrite(t *testing.T) {
 	}
 	full, lesser := issue(1), issue(0)
 
-	asLesser := func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+lesser.Token) } // as when a login's role is lowered
-	require.ErrorIs(t, fileUrgently(full.Token, "lowered", 0, asLesser), client.ErrOutcomeUnknown)
-	revoke := func(*http.Request) { require.NoError(t, n.owner.RevokeCredential(t.Context(), full.ID)) }
-	require.ErrorIs(t, fileUrgently(full.Token, "revoked", 1, revoke), client.ErrOutcomeUnknown)
+	lower := func() string { return lesser.Token } // as when a login's role is lowered
+	revoke := func() string {
+		require.NoError(t, n.owner.RevokeCredential(t.Context(), full.ID))
+		return full.Token
+	}
+	lowered, revoked := fileUrgently(full.Token, "lowered", 0, lower), fileUrgently(full.Token, "revoked", 1, revoke)
+	require.ErrorIs(t, lowered, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, lowered, "an earlier try of this call was carried out")
+	require.ErrorIs(t, revoked, client.ErrOutcomeUnknown)
+	require.Equal(t, http.StatusUnauthorized, client.StatusOf(revoked))
 	for _, flight := range []string{"lowered", "revoked"} {
 		require.NoError(t, errOf(n.owner.WithToken(lesser.Token).Flight(t.Context(), flight)))
 	}
