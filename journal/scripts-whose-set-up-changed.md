@@ -38,4 +38,7 @@ A copy of each, changed as the table says, passes with its trigger and without i
 | `drone-under-a-restriction-gets-no-way-out`, `postponed-flight-is-activated-into-a-restriction` | Their lines do not say `takes_off` and `lands` | Copies that say `false` pass |
 | `whole-kmz-is-told-to-use-the-whole-kmz` | Its mission lands away from home with no ground | A copy that gives the ground passes both ways |
 | The control of `refusal-of-a-kml-advises-what-is-refused` | It follows the advice with a line above the ground, which must now say `takes_off` and `lands` too | A copy that says `false` passes |
+| `long-queued-order-cannot-be-refiled`, `refiled-orders-depart-in-the-past`, `revoke-gives-up-after-8-s` | They read pages of the manual that have moved into folders | They pass unchanged beside links at the old paths |
 | `bridge-ends-a-plan-that-it-never-read`, `slow-fixes-keep-a-landed-drone-airborne` | The bridge ends no flight | The tests of `internal/mavlink` |
+
+When all were last run, 21 of the 22 scripts of this release's bugs passed, and 19 of their controls. Of the 356 for earlier bugs, 346 passed. The table has all the rest. One of the 346, `timeline-misses-a-flag-just-acknowledged`, needed a second run, since its pool had not started within a minute at a load average near 200. Why it had not was not found.
