@@ -31,3 +31,36 @@ So a line made each request dearer, and that kept the line standing. The causes:
 - Lag leaves one turn for every two processors.
 
 Who is served first, and who is refused, is as before. A query that is refused for lack of turns now learns that after its round.
+
+## The first trials
+
+One run each, of the command above, with one node traced. The last column is how long the machine waited for its host, so the middle rows were the most disturbed. * is void.
+
+| Build | Clearance median; p99, ms | Query median | Failed requests | Host, s |
+|---|---|---|---|---|
+| Before | 108; 1,431 | 220 | 23,439 | 8 |
+| Markers are roused* | 113; 1,343 | 227 | 11,587 | 48 |
+| And nobody is woken under the lock, and lag leaves half of the turns* | 115; 469 | 253 | 263 | 36 |
+| And no huge pages | 84; 457 | 154 | 0 | 3 |
+
+The line still stood in all four, which led to the other changes.
+
+## Wrong guesses
+
+At scale 10, filings also waited 230 ms for the leader, at every provider.
+
+- **That providers had used up their shares of the log.** A command was priced at 15 µs, so the largest provider needs a tenth of its share. In the runs above, no batch was ever held back for that.
+- **That the 1 MiB which is prepared ahead had run out.** A lane waits for the leader to prepare its commands, so that bounds the bytes under way. In the simulation, with commands of 600 bytes, it did not bind at 15,000 a second even with a round trip of 90 ms. It did at 30,000 a second and 60 ms: the p99 was 173 ms, against 105 with 2 MiB. So scale 20 may need more.
+- **Late preparing does bind.** When the simulated leader prepared only half of its entries ahead, 15,000 a second at 90 ms had a median of 364 ms, against 146. A leader that is short of processors could do the same, and nothing yields to that work as it does to applying. This was not seen on real nodes, where [relayed batches](shares.md#a-large-providers-lane-collapsed) are the likelier cause.
+
+## Left as they are
+
+These are shares of all nodes' processor time, on the fifteen machines.
+
+| Cost | Why it stays |
+|---|---|
+| A filing's reads of the book: 0.45% | Too small. Keeping a route or a name does not show at all |
+| A `Call` for each request: a tenth of the garbage | It is a context, which any package may keep, so it cannot be pooled |
+| Streams: 5.6%, or under 4 µs an event | Half is misses of the cache while matching |
+| Events arrive 120 ms after their change | Rounds are three times as long at that load. [Short ones](sheets.md) cost streams a quarter more at the least, and clearances need those processors |
+| Socket reads and writes: 4% | There is one of each for a request |
