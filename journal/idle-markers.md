@@ -14,3 +14,14 @@ During a collection, the runtime sets a quarter of the processors to mark, and a
 | Fewer processors as a collection begins | Their number cannot change back until it has ended |
 | Goroutines that spin with `Gosched` | They find themselves on the global queue, so their processors never take others' work |
 | **A timer's file that becomes readable every 200 µs, during the node's own collections** | Built: `monitor.Rousing`. Each time, one marker stops and looks everywhere |
+
+## What it gained
+
+**A gain is likely, and has not been shown.** A small program woke 20 jobs of 100 µs each millisecond, on 7 processors, while it collected a heap of 8 million objects. These are three pairs in turn, on a machine with a load of 66 on 32 cores.
+
+| | A job's median wait, ms | Its p99 | A collection, ms |
+|---|---|---|---|
+| Plain | 4.2, 6.2, 7.7 | 36, 48, 52 | 379, 574, 567 |
+| Roused | 1.6, 4.9, 0.9 | 45, 80, 14 | 659, 898, 537 |
+
+In [overloaded nodes](turns-at-size.md#the-first-trials), which have few idle processors, a worker that was woken during a collection waited 3.3 ms against 4.5, in one run each. The waits of clearances did not change. It takes 0.4% of a node's time at scale 10. It should be timed at a load that the node carries, on a quiet machine, and removed if it shows nothing there.

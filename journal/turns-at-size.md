@@ -45,6 +45,14 @@ One run each, of the command above, with one node traced. The last column is how
 
 The line still stood in all four, which led to the other changes.
 
+## On the fifteen machines again
+
+With these changes and [several others](where-the-time-goes.md), so that none has a figure of its own, one run at scale 10 failed 85,000 requests where the first had failed 956,000. A typical filing waited 63 ms for admission, against 200. The machines were now 80 to 89% busy, so **scale 10 is still not carried, and what it lacks is processor time.** Both runs are void. In the profile, marking by requests is 0.25%, rousing 0.4%, and the scheduler's lock 0.7%.
+
+That profile also showed the search for late waiters holding the lock for about 0.3 ms in every 10, since it followed each waiter's link to the next. It now passes over a line in which nobody's patience can have run out. That was not timed.
+
+**Not measured:** the finished changes by themselves on a quiet machine, and `bench overload` before and after. The test of three times a pool's capacity passes.
+
 ## Wrong guesses
 
 At scale 10, filings also waited 230 ms for the leader, at every provider.
