@@ -23,6 +23,7 @@ type watch struct {
 	calls   atomic.Int32
 	running atomic.Bool
 	open    sync.Map // of *watchedConn
+	dials   sync.Map // of *context.CancelFunc
 }
 
 type watchedConn struct {
@@ -66,6 +67,10 @@ func (c *Connections) keepWatch(h *host) {
 		if h.life.Silence() >= balance.QuietFor && balance.Examine(&h.life, lives, attemptTimeout, c.probe) {
 			w.open.Range(func(conn, _ any) bool {
 				_ = conn.(net.Conn).SetDeadline(time.Now()) // It fails only for one that has just closed.
+				return true
+			})
+			w.dials.Range(func(cancel, _ any) bool { // A machine that has gone answers no dial either.
+				(*cancel.(*context.CancelFunc))()
 				return true
 			})
 		}
