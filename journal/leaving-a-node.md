@@ -13,7 +13,7 @@ A node that froze cost its own provider about 0.8 s, whatever its role, and the 
 
 The client asks after 150 ms and leaves 110 ms later, with no jitter. It still leaves only if another node has answered, and waits three times as long as that took. Later probes of one wait are 250 ms apart, as they were. The rule moved to package `balance`, so that the sender shares it. The sender watches each node with one goroutine, and ends its calls by their deadlines, which leaves idle connections whole.
 
-**The target is not yet shown.** One run of `bench frozen-node --scale 0.02 --round-trip 30ms` had a longest wait of 316 ms for a mirror and 431 for a seat, with no failure. It was void, on a machine so busy that calm seconds had 110 to 195. It needs three runs on a quiet one.
+**The target is not yet shown.** Four runs of `bench frozen-node --scale 0.02 --round-trip 30ms` failed no request. They ran on a machine so busy that calm seconds had waits of 100 to 640 ms. The longest wait was 316 to 495 ms around a mirror's freeze. Around a seat's it was 426, 431, 628 and **1,990**. In that last run the queries of the seat's own provider waited, and the cause was not found. A guess is that its mirrors had stretched their timeout, which follows the slowest recent answers. Three runs on a quiet machine should come next.
 
 One test had to change. It had a node whose first answer of any kind came after 440 ms, and demanded that the client stay. No client can both do that and meet the target, so the answer now comes after 200 ms.
 

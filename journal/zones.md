@@ -91,3 +91,4 @@ So the manual asks for physical ids.
 - Its schedules of zones found [a mirror that went on waiting for its dead seat](bugs/stale-probe-keeps-a-dead-seat.md).
 - Each rule was switched off in turn, to see its test fail. At first three did not: the tests of a certified log, of a recovery that heeds an announcement, and of the wait for witnesses. In the first two another rule had covered for the one under test, and the third had no test.
 - `chaos --faults zone` lost eight zones in 90 s, with no wrong answer. Its longest stall was 0.9 s, on a busy machine. Other fault runs name no zones, since their scripts expect seats to stay where they are.
+- One run of `bench zone --scale 0.02 --round-trip 30ms` failed no request, and its longest wait was 0.9 s. It was void, since the machine was busy.
