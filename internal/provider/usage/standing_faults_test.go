@@ -40,8 +40,18 @@ func TestADeadNodesHoldRefusesNoFilingNearALimit(t *testing.T) {
 }
 
 // A node of the last release says nothing while it lives.
-func TestBeforeTheGateASilentNodesHoldCounts(t *testing.T) {
-	afterADeath(t, 5, func(w world, a *node, acme provider.Caller) { w.refused(503, a, acme, "second", w.slot(10)) })
+func TestBeforeTheGateASilentNodesHoldCountsUntilItLapses(t *testing.T) {
+	afterADeath(t, 5, func(w world, a *node, acme provider.Caller) {
+		lapses := time.Now().Add(41 * time.Second)
+		w.refused(503, a, acme, "second", w.slot(10))
+		require.NoError(w, errorOf(a.Check(w.ctx(), acme, "", w.slot(10))))
+		w.wait(15 * time.Second)
+		a.Kill()
+		a.Restart(t)
+		w.refused(503, a, acme, "second", w.slot(10))
+		w.wait(time.Until(lapses))
+		w.file(a, acme, "second", w.slot(10))
+	})
 }
 
 func TestARestartDoesNotProlongADeadNodesHold(t *testing.T) {
@@ -55,24 +65,32 @@ func TestARestartDoesNotProlongADeadNodesHold(t *testing.T) {
 	})
 }
 
-func TestAStandingHoldInUseStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) {
-	for _, urgency := range []string{"emergency", "in the air"} {
-		t.Run(urgency, func(t *testing.T) {
-			inPool(t, twoNodes, func(w world) {
+// The hold counts because its node says that it is in use, or before the gate because that node is silent.
+func TestAStandingHoldThatCountsStopsNoEmergencyAndNoDroneInTheAir(t *testing.T) {
+	for _, c := range []struct {
+		urgency string
+		version versions.Pool
+	}{{"emergency", 6}, {"in the air", 6}, {"emergency", 5}, {"in the air", 5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			inPool(t, options{Nodes: 2, BookVersion: c.version}, func(w world) {
 				a, b := w.Node("alpha-1"), w.Node("alpha-2")
 				acme := provider.Caller{Operator: "acme", MaxPriority: 1, Limits: access.DefaultLimits}
 				w.file(b, acme, "flying", w.request(0.01))
 				flying, err := b.Activate(w.ctx(), acme, "flying", "")
 				require.NoError(w, err)
-				b.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
-				_, _, err = b.File(w.asked(), acme, "no-verdict", w.request(0.03))
-				w.fails(504, err)
+				if c.version < 6 {
+					b.Kill()
+				} else {
+					b.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
+					_, _, err = b.File(w.asked(), acme, "no-verdict", w.request(0.03))
+					w.fails(504, err)
+				}
 				acme.Limits.HeldKm2Hours = 10 // The standing hold alone is now past the room for emergencies.
 				w.refused(503, a, acme, "ordinary", w.request(0.02))
 				b.Kill()
 
 				id, asked := "flying", replacing(flying, &provider.Request{})
-				if urgency == "emergency" {
+				if c.urgency == "emergency" {
 					id, asked = "rescue", &provider.Request{Priority: 1}
 				}
 				asked.Plan = w.plan(0, 500*time.Hour, 0.01)
