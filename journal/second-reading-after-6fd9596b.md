@@ -45,3 +45,23 @@ Not tried: a mutual removal with three nodes to a provider, a login's webhook, a
 | `notify_owed_test.go` | It looks for one record, and no longer for any. `TestVersion5KeepsNoNotes` covers the other kind |
 | `freed_test.go`, `rig_test.go` | The same count, under the outcome `untold` |
 | `handoff_test.go`, `restore_undone_test.go`, `restore_notes_test.go`, `forfeit_test.go`, `settings_test.go`, `upgrade_restore_test.go` | They only gained cases |
+
+## Five outages, the hold beside a draft, and the leader's lanes
+
+Someone who wrote none of `7a1e4209`, `5429541d`, `96f60ae9`, `21ab04fc`, `31e9d06e`, `2b6d719f` and `9c167a9f` read them and ran them. No loss and no wrong answer was found.
+
+| Tried on real processes | Result |
+|---|---|
+| A restore of 1,512 flights, with its node killed just after the book opened, and then with its command killed | Of twelve old passes, all and then five still worked at the cut. All got 401 within 2 s of the node serving, with no repeat. The repeat gave the new built-in credentials, and the new passes worked |
+| A limit of 256 flights at three nodes, with 24 filings at once. Each node in turn was paused, idle or with filings under way, and one was killed | All nine rounds ended with exactly 256. No cleared flight lacked its details, and no refused one was live |
+| A bare majority of five made a `fallback` before the gate. Two went back to 6fd9596b after a kill, compacted, and one came forward again. Then all went back, and all forward | Every sampled flight of 4,100 kept its details, and each rival got 409. Both programs' audits passed. The old release leaves the file, and this one removes it at a later snapshot |
+
+The new tests of the simulation, the disk, restores and holds passed 20 times each. No real node was made to fall back, since that takes a liar. The mark's proof was only read and simulated. A node with no member id counts toward no commit, so the hash that its mark keeps hides no promise.
+
+| Tests | Reading |
+|---|---|
+| The three usage tests | Looser, and mended. All had moved to version 6, but a pool before the gate still has the old rule. Nothing showed there that an emergency or a drone in the air passes a dead node's hold, that a dry run ignores it, or that a filing clears once it lapses, even after a restart. They demand that again. Taking the emergency's right away before the gate fails only the new cases |
+| The three restore tests | As strict. A closed book must now keep the old seal, and an open one must get a new seal by the duty alone. The known issue's demand is in `TestADroneKeepsItsPlaceWhereverARestoreIsCut` |
+| Lone notices | They follow the new rule, and other tests still demand that a stop outlasts a restart. One test of safety has become a known issue: a majority that returns beside a successor founded with `--alone` clears the same sky. A lone successor that 6fd9596b founded loses that guard too once the old nodes upgrade, although nobody gave that word |
+| `requireQuiet` | It passes over only the new alert of the time daemon, which depends on the machine. So no test of a real node shows that alert silent |
+| The holders' and forks' known issues | Each is now an ordinary test of its case. The fork that stays a known issue keeps no fallback, and is otherwise the same run |
