@@ -155,8 +155,15 @@ func (f *filing) shutOut(s *state, v *Verdict, after int64) {
 	if f.Priority > 0 || !f.near.matter() {
 		return
 	}
-	v.ClosedPads, v.PadsHemmed = f.rivalsPads(s, after)
-	for _, pad := range v.ClosedPads {
+	pads, areHemmed := f.rivalsPads(s, after)
+	v.PadsHemmed = areHemmed
+	v.closeBy(pads)
+}
+
+// closeBy names the pads that refuse a plan, and their owners.
+func (v *Verdict) closeBy(pads []*Pad) {
+	v.ClosedPads = pads
+	for _, pad := range pads {
 		v.ClosedRegions = append(v.ClosedRegions, pad.Owner)
 	}
 	slices.Sort(v.ClosedRegions)

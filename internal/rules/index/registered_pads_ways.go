@@ -57,10 +57,13 @@ func (w *ways) share(p *geo.Plan, i int, m *geo.Meter) int64 {
 	return w.Hides(p, i, wayMarginM, m) * (high - low)
 }
 
-// lingersIn is true too once m is over.
-func (w *ways) lingersIn(p *geo.Plan, m *geo.Meter) bool {
+// lingersIn judges a plan without the volumes that are excused. It is true too once m is over.
+func (w *ways) lingersIn(p *geo.Plan, excused func(i int) bool, m *geo.Meter) bool {
 	var all, standing int64
 	for i := 0; i < p.Len() && !m.Over(); i++ {
+		if excused(i) {
+			continue
+		}
 		start, end := p.Times(i)
 		blocked := w.share(p, i, m) * (min(end-start, 24*hour) + wayMarginTime) / allWays
 		if all += blocked; end-start >= standingTime {
@@ -70,17 +73,17 @@ func (w *ways) lingersIn(p *geo.Plan, m *geo.Meter) bool {
 	return all >= lingerTime || standing >= standingLinger || m.Over()
 }
 
-// lingeredBy returns the pads of party's rivals by which its plan lingers.
+// lingeredBy returns the pads of party's rivals by which its plan lingers, and any nearby that are too much work to judge.
 func (g *padRegister) lingeredBy(party string, p *geo.Plan) (pads []*Pad) {
 	m := geo.NewMeter(4*freeWork(p) + 2*p.RareWork())
 	g.find(p.BoxAround(0, p.Len()).Grown(waysReachM), nil, func(pad *Pad) bool {
 		if !pad.isClosedTo(party) {
 			return false
 		}
-		if w := waysOf(pad); w.lingersIn(p, m) {
+		if w := waysOf(pad); w.lingersIn(p, noVolume, m) {
 			pads = append(pads, pad)
 		}
-		return m.Over()
+		return false
 	})
 	return pads
 }
@@ -126,26 +129,42 @@ func passesHalf(steps []shareStep) bool {
 }
 
 // hemmedPads returns the pads of whose ways the plan and its provider's others would block more than half.
-// So are any that are too much work to judge. What the flight has a right to already is never the cause.
+// So are any that are too much work to judge. What the flight has a right to already is never the cause,
+// and nor is what a drone in the air adds, unless that lingers by itself.
 func (f *filing) hemmedPads(s *state, old *Entry) (hemmed []*Pad) {
 	if len(f.near.lingersBy) == 0 {
 		return nil
 	}
 	now, plan, m := s.shownNow.Load(), f.survey.shape.Plan, geo.NewMeter(waysWork)
-	others := slices.DeleteFunc(s.lingering(f.party), func(e *Entry) bool { return e.ID == f.ID })
+	others := f.otherLingering(s)
 	isFull := len(others) >= maxLingering
 	m.Spend(lingeringWork * len(others))
-	hasRight := s.padRights(old, f.survey.shape)
+	begins, ends := plan.Span()
+	others = slices.DeleteFunc(others, func(p *geo.Plan) bool {
+		start, end := p.Span()
+		return start >= ends+waysPeriod || end+waysPeriod <= begins
+	})
+	hasRight, box := s.padRights(old, f.survey.shape), plan.BoxAround(0, plan.Len())
+	inAir := old != nil && old.Kind == Reservation && old.InAir(s.shownPresent.Load())
 	for _, pad := range f.near.lingersBy {
 		w := waysOf(pad)
-		steps := w.appendSteps(nil, plan, now, func(i int) bool { return !hasRight(pad, i) }, m)
+		inSight, all := w.inSight(others, box, m)
+		if !isFull && !m.Over() && !all.Grown(wayMarginM).Meets(pad.Space.Box(0)) {
+			continue // They lie to one side, so they hide under half of the bearings, however many volumes they have.
+		}
+		isKept := func(i int) bool {
+			_, end := plan.Times(i)
+			return end <= now || hasRight(pad, i)
+		}
+		if inAir && !w.lingersIn(plan, isKept, m) {
+			continue
+		}
+		steps := w.appendSteps(nil, plan, now, func(i int) bool { return !isKept(i) }, m)
 		if !m.Over() && !slices.ContainsFunc(steps, func(step shareStep) bool { return step.isNew }) {
 			continue
 		}
-		for _, e := range others {
-			if m.Spend(padWork) && w.Sees(e.Plan.BoxAround(0, e.Plan.Len())) {
-				steps = w.appendSteps(steps, e.Plan, now, noVolume, m)
-			}
+		for _, p := range inSight {
+			steps = w.appendSteps(steps, p, now, noVolume, m)
 		}
 		if isFull || m.Over() || passesHalf(steps) {
 			hemmed = append(hemmed, pad)
@@ -153,6 +172,32 @@ func (f *filing) hemmedPads(s *state, old *Entry) (hemmed []*Pad) {
 	}
 	f.waysWork += min(m.Spent(), waysWork)
 	return hemmed
+}
+
+// inSight returns the plans that may block a way, and a box that is grown to hold them.
+func (w *ways) inSight(plans []*geo.Plan, box geo.Box, m *geo.Meter) (seen []*geo.Plan, all geo.Box) {
+	for i := 0; i < len(plans) && m.Spend(padWork); i++ {
+		if around := plans[i].BoxAround(0, plans[i].Len()); w.Sees(around) {
+			seen, box = append(seen, plans[i]), box.Union(around)
+		}
+	}
+	return seen, box
+}
+
+// otherLingering returns the provider's other lingering plans, as they are once this one is granted.
+func (f *filing) otherLingering(s *state) (plans []*geo.Plan) {
+	isOther := func(id ID) bool { return id != f.ID }
+	for _, e := range s.lingering(f.party) {
+		if isOther(e.ID) && !slices.ContainsFunc(f.fellows, func(g *filing) bool { return g.ID == e.ID }) {
+			plans = append(plans, e.Plan)
+		}
+	}
+	for _, g := range f.fellows {
+		if isOther(g.ID) {
+			plans = append(plans, g.Plan)
+		}
+	}
+	return plans
 }
 
 // lingering returns party's open reservations that lingered by a rival's pad when they were granted.

@@ -122,6 +122,91 @@ func TestAShiftCannotCloseARingOrEnterAPad(t *testing.T) {
 	require.True(t, p.must(Done, "b", p.shift(hour, west)).Shifted[0].PadsHemmed)
 }
 
+func TestFlightsThatShiftTogetherCloseNoRing(t *testing.T) {
+	p := withHub(t)
+	p.file("b", flight("east", ring(560, 4*hour, 5*hour)[:3]...))
+	var west []*Entry
+	for k, piece := range ring(560, hour, 2*hour)[6:9] {
+		west = append(west, p.file("b", flight(k, piece)))
+	}
+	require.Contains(t, outcomesOf(p.must(Done, "b", p.shift(3*hour, west...))), "refused")
+}
+
+func TestSurveysBesideAHubShiftTogether(t *testing.T) {
+	surveys := func(p pool) []*Entry {
+		return []*Entry{p.file("b", flight("east", ring(560, hour, 2*hour)[:4]...)), p.file("b", flight("west", ring(560, 2*hour, 3*hour)[6:10]...))}
+	}
+	p := withHub(t)
+	require.Equal(t, []string{"done", "done"}, outcomesOf(p.must(Done, "b", p.shift(hour, surveys(p)...))))
+
+	p = withHub(t)
+	both := surveys(p)
+	p.file("c", flight("in the second's way", ring(560, 3*hour, 4*hour)[7]))
+	v := p.must(Done, "b", p.shift(hour, both...))
+	require.Equal(t, []string{"refused", "refused"}, outcomesOf(v))
+	require.True(t, v.Shifted[0].PadsHemmed, "the second has stayed where the first would go")
+}
+
+func TestADroneThatWorksOverANewPadMayAddAWayHome(t *testing.T) {
+	for priority, hours := range map[int]int64{0: 1, 100: 6} {
+		p := newPool(t)
+		var search []geo.Volume
+		for k := range hours {
+			v := disc(hubX, hubY, 600, k*hour, (k+1)*hour)
+			v.FloorM, v.CeilingM = 70, 100
+			search = append(search, v)
+		}
+		e := p.fly("b", flight("search", search...).priority(priority))
+		p.putPad(Created, "a", padAt("hub", hubX, hubY))
+		with := func(more ...geo.Volume) *Commit {
+			return flight("search", append(more, search...)...).priority(priority).over(e)
+		}
+		if priority == 0 {
+			p.must(Refused, "b", with(ring(560, 0, 5*minute)...))
+			p.must(Refused, "b", with(disc(hubX+700, hubY, 120, 0, 50*minute)))
+		}
+		p.must(Done, "b", with(disc(hubX+700, hubY, 120, minute, 5*minute)))
+	}
+}
+
+// hubOf24 registers a hub whose pads stand on a ring of 300 m.
+func (p pool) hubOf24(northM float64) {
+	for k := range 24 {
+		xM, yM := onRing(float64(k)/2, 300)
+		p.putPad(Created, "a", padAt([2]float64{northM, float64(k)}, xM, yM+northM))
+	}
+}
+
+// lawnmower is a survey of lanes of 1 km, in volumes that each cover 100 m and 10 s.
+func lawnmower(xM, yM float64, count int, from int64) (volumes []geo.Volume) {
+	for k := range count {
+		v := rectangle(xM+float64(k%10*100), yM+float64(k/10*10), 100, 30, from+int64(k)*10*second, from+int64(k+7)*10*second)
+		v.FloorM, v.CeilingM = 60, 100
+		volumes = append(volumes, v)
+	}
+	return volumes
+}
+
+func TestLongSurveysBesideALargeHubAreCleared(t *testing.T) {
+	p := newPool(t)
+	p.hubOf24(0)
+	for day, count := range []int{300, 300, 300, 1000, 4000} {
+		p.state.Load().accounts["b"].tolls = tolls{}
+		p.file("b", flight(day, lawnmower(hubX+450, hubY-500, count, int64(day)*24*hour)...))
+	}
+	p.file("b", flight("the other side", lawnmower(hubX-1450, hubY-500, 300, 6*24*hour)...))
+}
+
+func TestAPlanThatIsMuchWorkBesideSomePadsIsJudgedAtTheRest(t *testing.T) {
+	p := newPool(t)
+	for _, northM := range []float64{-6000, -5000, -4000} {
+		p.hubOf24(northM)
+	}
+	p.putPad(Created, "a", padAt("hub", hubX, hubY))
+	v := p.must(Refused, "b", flight("both", append(lawnmower(hubX+900, hubY-5500, 300, 0), ring(560, 0, 8*hour)...)...))
+	require.True(t, v.PadsHemmed)
+}
+
 func TestPadsMakeNoFenceAndTakeNoRivalsSite(t *testing.T) {
 	p := newPool(t, sharedCity)
 	for k := range 15 {

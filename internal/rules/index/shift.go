@@ -290,10 +290,12 @@ func (t *shifting) judge(s *state, verdicts []*Verdict) {
 	// behind lists, for each flight, those whose new plans overlap its old one.
 	behind := make([][]int, len(verdicts))
 	var staying []int
+	lingering := t.lingeringOf(s, mayMove)
 	for i, f := range t.filings {
 		if !mayMove[i] {
 			continue
 		}
+		f.fellows = lingering
 		verdicts[i] = f.judgeWithout(s, func(h hit) bool {
 			j, named := t.numbers[h.id]
 			// A claim may have any ID, so the slot must be the flight's own.
@@ -307,18 +309,54 @@ func (t *shifting) judge(s *state, verdicts []*Verdict) {
 			staying = append(staying, i)
 		}
 	}
-	for ; len(staying) > 0; staying = staying[1:] {
-		for _, i := range behind[staying[0]] {
-			if verdicts[i].Outcome == Done {
-				verdicts[i], staying = Blocked(s.row(t.Flights[staying[0]].ID).entry), append(staying, i)
+	holdBack := func(staying []int) {
+		for ; len(staying) > 0; staying = staying[1:] {
+			for _, i := range behind[staying[0]] {
+				if verdicts[i].Outcome == Done {
+					verdicts[i], staying = Blocked(s.row(t.Flights[staying[0]].ID).entry), append(staying, i)
+				}
 			}
 		}
 	}
+	holdBack(staying)
+	holdBack(t.keepWaysOpen(s, lingering, verdicts))
 	for i, f := range t.filings {
 		if mayMove[i] && verdicts[i].Outcome != Costly {
 			s.settleClaim(f, verdicts[i])
 		}
 	}
+}
+
+// lingeringOf returns the changes of the flights that may move, and that linger by a rival's pad.
+func (t *shifting) lingeringOf(s *state, mayMove []bool) (lingering []*filing) {
+	for i, f := range t.filings {
+		if mayMove[i] && len(f.survey.padsNear(s.rules.Load(), t.party).lingersBy) > 0 {
+			lingering = append(lingering, f)
+		}
+	}
+	return lingering
+}
+
+// keepWaysOpen judges the ways to pads again if some lingering flights stay, since all were counted at their new times.
+// If any of the rest would now hem in a pad, it refuses them all, so that no third look is needed, and returns their numbers.
+func (t *shifting) keepWaysOpen(s *state, lingering []*filing, verdicts []*Verdict) (refused []int) {
+	moving := slices.DeleteFunc(slices.Clone(lingering), func(f *filing) bool { return verdicts[t.numbers[f.ID]].Outcome != Done })
+	hemsIn := func(f *filing) bool {
+		f.fellows, f.waysWork = moving, 0
+		hemmed := f.hemmedPads(s, s.row(f.ID).entry)
+		s.chargeSpent(f.party, f.waysWork)
+		return hemmed != nil
+	}
+	if len(moving) == len(lingering) || lingering[0].Priority > 0 || !slices.ContainsFunc(moving, hemsIn) {
+		return nil
+	}
+	for _, f := range moving {
+		i, v := t.numbers[f.ID], &Verdict{Outcome: Refused, PadsHemmed: true}
+		v.closeBy(f.near.lingersBy[:min(len(f.near.lingersBy), maxNamedPads)])
+		v.Reason = v.refusal()
+		verdicts[i], refused = v, append(refused, i)
+	}
+	return refused
 }
 
 // Blocked returns the verdict on a plan that only some entries are in the way of.
