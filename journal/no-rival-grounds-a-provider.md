@@ -98,6 +98,20 @@ Changes then still added up: two of three hours each outranked the patrol for si
 
 A kept volume that is over a limit by itself is left out, since no change can have added it. Time counts from now, so a long rescue can be extended as it goes. Many plans still add up, and are counted for all to see.
 
+## What a second tester found
+
+Each fault has a test in `index/registered_pads_ways_test.go` that failed.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A drone in the air, over which a pad was then registered, was refused a way home of four minutes | Its kept volume was over a half already, so any new share was blamed | What it adds counts only if that lingers by itself |
+| One shift moved three surveys opposite three others, past the half | Each was added to its fellows' old times | Fellows count at their new times. If one stays, the rest are judged again, and stay together if any fails |
+| Of two surveys an hour apart, a shift by an hour refused the first | The same | The same |
+| A survey of 1,000 volumes, 1 km from a hub of 24 pads, was refused. So was one of 300, on its third day | The sum ran out of work, and took in plans of other days | Plans of other times are dropped first. If the box round the rest misses the pad, nothing is summed |
+| A ring was cleared, in a plan that also had 300 volumes beside 72 pads further south | The search for pads stopped when its work ran out, and the rest were never judged | It lists all that remain |
+
+A survey of some hundreds of volumes that lies on more than one side of many pads can still run out of work, and is then refused. A drone in the air cannot prolong its work over a new pad by much without a priority.
+
 ## Left out
 
 The first version kept a private reason with each priority, as a second line of the flight's details. It was not carried over, since `details` can hold one. Its operators' groups were a field of each caller. They are now read from the book only when a plan enters a pad that has a group, so callers can still be compared.
