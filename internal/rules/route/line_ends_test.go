@@ -37,6 +37,7 @@ func TestALineAsksForTheGroundOnWhichItLands(t *testing.T) {
 	_, err := planOf(with(hop("takeoff", 60), func(r *Request) { r.GroundElevationM, r.ClimbMS = nil, nil }))
 	require.ErrorContains(t, err, "set ground_elevation_m", "it is listed beside any other need")
 	r.Waypoints = append(r.Waypoints, r.Waypoints[0])
+	require.NoError(t, doubtOf(t, r), "it lands where it took off")
 	checkSightings(t, r, []sighting{{-93, 45, 222, 260}}, nil)
 }
 
