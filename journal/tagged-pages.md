@@ -59,6 +59,17 @@ A node may collect at 96 MiB of garbage plus a fifth of its large heap, as befor
 
 Less garbage came from many small changes: a command's reader, the hash's state, a shape's runs, a list of peers, and two lists that grew by doubling. By the profile they were about a twentieth of all that a node allocated.
 
+## Whole pools
+
+This is `bench peak --providers 3 --nodes 1 --scale 10 --bare --writes 10000 --queries 36000 --subscriptions 20000 --round-trip 30ms --duration 15s --node-cores 21`, on a quiet machine of 32 cores. One build had all the changes on this page, and the other was the same with those reverted. They took turns. No run was void, and no request failed.
+
+| | Nodes' cores | Worst-class p99, ms | Query p99 | Largest node, MB |
+|---|---|---|---|---|
+| Without | 11.47, 11.15, 11.20 | 113, 82, 82 | 246, 120, 138 | 1,806, 1,746, 1,786 |
+| With | 9.93, 10.17, 9.98 | 68, 79, 72 | 73, 100, 86 | 2,024, 2,082, 2,019 |
+
+That is 11% less processor time, for 260 MB more. The changes were not timed apart in a pool, and this load has no reports. A search of a whole metro took 10 to 30% longer in three of four single runs of the spatial index's own benchmark.
+
 ## What is left
 
 - **A write costs a node far more than the aim of 16 to 25 µs, and over 4 kB.** No step is a tenth of it now. Decoding, weighing, the shape, the hash and the table of ids are each 1 to 2% of a node.
