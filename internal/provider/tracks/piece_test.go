@@ -51,7 +51,7 @@ func legsOf(t *testing.T, pieces []sealed) []run {
 		require.False(t, p.crowded)
 		runs = append(runs, p.runs...)
 	}
-	return join(runs)
+	return join(runs, nil)
 }
 
 func TestEveryReportIsWithinTheErrorOfTheJoinedCopies(t *testing.T) {

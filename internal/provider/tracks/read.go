@@ -127,11 +127,11 @@ func (k *Keeper) track(ctx context.Context, e *index.Entry) (*client.Track, erro
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
 	var covered []span
-	for _, leg := range join(runs) {
+	for _, leg := range join(runs, unheard) {
 		t.Legs, covered = append(t.Legs, leg.shown()), append(covered, span{leg.first().ms, leg.last().ms})
 	}
 	for _, gap := range aloft.without(covered) {
-		lost := slices.ContainsFunc(unheard, func(s span) bool { return min(s.until, gap.until)-max(s.from, gap.from) > briefMS })
+		lost := gap.isLost(unheard)
 		silent := gap.until-gap.from > silenceMS && !slices.ContainsFunc(crowded, gap.meets)
 		if lost || silent {
 			t.Gaps = append(t.Gaps, client.TrackGap{Period: gap.period(), Lost: lost})
@@ -142,6 +142,11 @@ func (k *Keeper) track(ctx context.Context, e *index.Entry) (*client.Track, erro
 	}
 	slices.SortFunc(t.Gaps, func(a, b client.TrackGap) int { return a.From.Compare(b.From) })
 	return t, nil
+}
+
+// isLost reports whether reports may have come in a hole, since no node vouches for it.
+func (s span) isLost(unheard []span) bool {
+	return slices.ContainsFunc(unheard, func(u span) bool { return min(u.until, s.until)-max(u.from, s.from) > briefMS })
 }
 
 func (s span) period() client.Period { return records.Period(s.from*1000, s.until*1000) }
@@ -171,8 +176,8 @@ func (k *Keeper) runsOf(id index.ID, search span, held []book.Put) (runs []run, 
 	return runs, crowded, err
 }
 
-// join leaves out each run for which a longer one stands, and chains the others.
-func join(runs []run) (legs []run) {
+// join leaves out each run for which a longer one stands, and chains the others, but not across a loss.
+func join(runs []run, unheard []span) (legs []run) {
 	slices.SortStableFunc(runs, func(a, b run) int {
 		return cmp.Or(cmp.Compare(a.first().ms, b.first().ms), cmp.Compare(b.last().ms, a.last().ms))
 	})
@@ -182,7 +187,10 @@ func join(runs []run) (legs []run) {
 		if slices.ContainsFunc(open, func(i int) bool { return legs[i].standsFor(r) }) {
 			continue
 		}
-		if at := slices.IndexFunc(open, func(i int) bool { return r.first().follows(legs[i].last()) }); at >= 0 {
+		goesOn := func(i int) bool {
+			return r.first().follows(legs[i].last()) && !span{legs[i].last().ms, r.first().ms}.isLost(unheard)
+		}
+		if at := slices.IndexFunc(open, goesOn); at >= 0 {
 			legs[open[at]] = append(legs[open[at]], r...)
 		} else {
 			legs, open = append(legs, slices.Clone(r)), append(open, len(legs))

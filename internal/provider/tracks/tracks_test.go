@@ -208,6 +208,21 @@ func TestWhatEveryNodeLosesInACrashIsLost(t *testing.T) {
 	})
 }
 
+func TestALegDoesNotBridgeAShortLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fly(w.a, 10)
+		w.a.Tracks.Flush(w.ctx())
+		w.fly(w.a, 5)
+		w.restart()
+		w.fly(w.a, 10)
+		w.end(w.a)
+		want := []string{"leg 0-9", "leg 17-26", "lost 9-17"}
+		require.Equal(w, want, w.story(w.a))
+		w.wait(3 * time.Minute)
+		require.Equal(w, want, w.story(w.b))
+	})
+}
+
 func TestNodesThatStopCleanlyLoseNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.wait(15 * time.Second)
