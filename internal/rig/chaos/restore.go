@@ -86,8 +86,9 @@ type lostBook struct {
 	// backup is made by hand. shipped is fetched from the store, and says that it has all that was acknowledged before reach.
 	backup, shipped bytes.Buffer
 	reach           time.Time
-	lateTries       int
 	late            []lateFlight
+	// unanswered counts the late filings that failed, and may have been cleared.
+	unanswered int
 }
 
 // loseBook must come after all traffic, since a restore replaces the credentials which that uses.
@@ -239,11 +240,14 @@ func (l *lostBook) restoreFrom(ctx context.Context, backup []byte, mayHave func(
 	operator := l.operator.WithToken(l.member.Credentials.Operator)
 	for i, n := range l.nodes {
 		details, err := detailsOf(ctx, operator.At(i))
-		if lost, _ := errors.AsType[*client.UnnamedError](err); lost != nil && len(lost.Reservations) <= l.lateTries {
-			err = nil // They may have been filed after the backup.
-		}
-		if err != nil {
+		var unnamed []string
+		if lost, is := errors.AsType[*client.UnnamedError](err); is {
+			unnamed = lost.Reservations
+		} else if err != nil {
 			return err
+		}
+		if err := l.accountForLate(details, unnamed); err != nil {
+			return fmt.Errorf("%s %w", n.Name, err)
 		}
 		maps.DeleteFunc(details, func(id, _ string) bool { return l.details[id] == "" && mayHave(id) })
 		if !maps.Equal(details, l.details) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,8 +28,8 @@ func canShip(ctx context.Context, binary string) bool {
 
 // lateFlight was cleared after the backup by hand.
 type lateFlight struct {
-	id, details  string
-	acknowledged time.Time
+	id, details, reservation string
+	acknowledged             time.Time
 }
 
 // fileUntilLost clears flights until the store has some, and kills the provider's nodes while it clears more.
@@ -42,13 +43,14 @@ func (l *lostBook) fileUntilLost(ctx context.Context) error {
 	defer stop()
 	filer.Go(func() {
 		for i := 0; pause(filing, 20*time.Millisecond); i++ {
-			l.lateTries++
 			start := time.Now().Add(30*time.Hour + time.Duration(i)*time.Second)
 			place := client.Volume{Circle: &client.Circle{Center: [2]float64{0, 0}, RadiusM: 10}, FloorM: 100, CeilingM: 110, Start: start, End: start.Add(time.Second)}
 			f := lateFlight{id: fmt.Sprint("late-", i), details: fmt.Sprintf(`{"late":%d}`, i)}
-			if _, err := l.operator.File(filing, f.id, client.FlightRequest{Volumes: []client.Volume{place}, Details: []byte(f.details)}); err == nil {
-				f.acknowledged = time.Now()
+			if filed, err := l.operator.File(filing, f.id, client.FlightRequest{Volumes: []client.Volume{place}, Details: []byte(f.details)}); err == nil {
+				f.reservation, f.acknowledged = filed.Reservation, time.Now()
 				l.late = append(l.late, f)
+			} else {
+				l.unanswered++
 			}
 		}
 	})
@@ -62,6 +64,25 @@ func (l *lostBook) fileUntilLost(ctx context.Context) error {
 	err := l.fetchShipped(ctx)
 	l.journal.say("killed %s as it cleared flights; its shipped backup ends %v before", l.member.ID, lost.Sub(l.reach).Round(time.Millisecond))
 	return err
+}
+
+// accountForLate demands that a list has each late flight once, by its name or as unnamed. Only an unanswered filing excuses another unnamed one.
+func (l *lostBook) accountForLate(listed map[string]string, unnamed []string) error {
+	others := len(unnamed)
+	for _, f := range l.late {
+		_, isNamed := listed[f.id]
+		isUnnamed := slices.Contains(unnamed, f.reservation)
+		if isNamed == isUnnamed {
+			return fmt.Errorf("must list %s once, but has it by name: %t, and as unnamed: %t", f.id, isNamed, isUnnamed)
+		}
+		if isUnnamed {
+			others--
+		}
+	}
+	if others > l.unanswered {
+		return fmt.Errorf("lists %d unnamed flights that nobody was granted, after %d unanswered filings", others, l.unanswered)
+	}
+	return nil
 }
 
 // fetchShipped fetches the latest book, and proves it.
