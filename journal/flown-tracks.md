@@ -81,3 +81,13 @@ Neither has the book's writes. Most of the rest is misses of the cache, in findi
 | With | 64 | 43.6 | 14.5 |
 
 The wait follows the host, and not the build. The last pair's cores differ by 2%. Its second run had a calmer host and no better p99, so a cost in the tail is not ruled out. The first thing to look at is that a shipper reads the whole index twice every 3 s.
+
+## A second tester
+
+Two drones reported random places twice a second, one at its provider's three nodes and one at a rival. Every answered report was then looked for in the track.
+
+- Two clean rolling restarts lost nothing.
+- **Killing the nodes in turn lost five reports of each, and the tracks claimed to be whole.** Runs within 10 s of each other were chained into one leg, and losses were sought only between legs. A leg now ends at a time that no node vouches for, and the same stored data shows a lost gap of 3 s.
+- The loss itself remains, although each node was ready before the next died. A restarted node does not get what its siblings hold in memory. They could save their buffers when a sibling returns, at the cost of a burst of pieces just then. That was not built.
+- A loss of 2 s or less is still not shown. Nor, by the code, is one of under 10 s inside a piece, as when all nodes are briefly cut off from the rival that takes the reports. That was not tried.
+- A regulator's token was sent to every route under `/v1`. It got 403 for every write that takes a credential but its own subscriptions, and saw no details or pass. Another operator got 404 or 403 for the track. No id or operator's name can begin with `=`.

@@ -91,3 +91,9 @@ A trial of the product could prove a backup only by destroying the real book. Re
 ## What it cannot see
 
 If the last objects of every run are deleted, the store looks as it did a little earlier. Only the time that the fetch prints shows it. Nor does a node notice that somebody else has emptied the store, since it cannot read. Its next whole book mends that.
+
+## A second tester
+
+Three nodes shipped to a folder, and lost their disks twice in a row while they cleared flights, each time just after a revocation. The backups ended 0.5 s and 1.0 s before the losses. In the first, each flight's answer was timed, and only the one that came after the reach lacked its details. Both credentials stayed revoked after `confirm --all`, also when the older backup had been restored first by mistake. Conformance named both lost times. No details, flight's id or operator's name could be read in the store's 79 objects.
+
+The fault run had let a restored list have as many unnamed flights as there had been late filings, whichever they were, or none. It now demands each acknowledged one exactly once, by name or by reservation. Only an unanswered filing excuses another.
