@@ -14,9 +14,9 @@ import (
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
-func (w *world) reportOf(n *providertest.Node, fromHour, untilHour time.Duration) *client.ConformanceReport {
+func (w *world) reportOf(n *providertest.Node, fromHour, untilHour int) *client.ConformanceReport {
 	first := w.start.Truncate(time.Hour)
-	report, err := n.Conformity.Report(w.ctx(), first.Add(fromHour*time.Hour).UnixMicro(), first.Add(untilHour*time.Hour).UnixMicro())
+	report, err := n.Conformity.Report(w.ctx(), first.Add(time.Duration(fromHour)*time.Hour).UnixMicro(), first.Add(time.Duration(untilHour)*time.Hour).UnixMicro())
 	require.NoError(w, err)
 	return report
 }
