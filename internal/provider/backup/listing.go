@@ -74,7 +74,7 @@ func newListing() *Listing {
 func List(x *index.Index, provider string) *Listing {
 	l := newListing()
 	l.Seq, l.Terms, l.successions = x.Seq(), x.Terms(provider), uint(len(x.Successions()))
-	live, cursor := x.All()
+	live, cursor := x.AllButCovers()
 	l.Cursor = cursor
 	for e := range live {
 		if records.IsFlightOf(provider, e) {

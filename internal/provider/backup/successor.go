@@ -76,7 +76,7 @@ func (l losses) addUnlisted(listing *Listing) {
 	if listing.Cursor <= l.at.Cursor {
 		return
 	}
-	live, _ := l.index.All()
+	live, _ := l.index.AllButCovers()
 	for e := range live {
 		if _, listed := listing.raws[e.ID]; listed || !isRawOf(l.id, e) {
 			continue

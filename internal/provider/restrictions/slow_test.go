@@ -1,15 +1,18 @@
 package restrictions_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -107,5 +110,26 @@ func TestARepeatAtASiblingFinishesALargeEdition(t *testing.T) {
 		require.NoError(w, err)
 		require.Equal(w, client.ZoneAdded, done.Zones[0].Change)
 		w.holds(large)
+	})
+}
+
+// A successor would flag a cover as a restriction that it had lost, and no import would lift that flag.
+func TestABackupBetweenInstalmentsListsNoCover(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		large := largeEdition()
+		w.imports(large)
+		for name := range large {
+			large[name] += 10
+		}
+		var listed []byte
+		var once sync.Once
+		w.far.IndexLog.Intercept(func([]byte) providertest.Fate {
+			if int(w.far.Index.Usage("alpha").Entries) > len(large) {
+				once.Do(func() { listed, _ = backup.List(w.far.Index, "alpha").MarshalBinary() })
+			}
+			return providertest.Deliver
+		})
+		w.imports(large)
+		require.Equal(w, len(large), bytes.Count(listed, []byte(`"token":`)))
 	})
 }

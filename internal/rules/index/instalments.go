@@ -116,14 +116,25 @@ func (*Proceed) prepare(*state, string) step {
 	}
 }
 
-// proceed writes one instalment, and returns its size.
-func (s *state) proceed() (zones int64) {
-	var a *account
+// nextToProceed returns the account with the earliest instalments, or nil.
+func (s *state) nextToProceed() (a *account) {
 	for _, other := range s.accounts {
 		if other.instalments != nil && (a == nil || other.instalments.seq < a.instalments.seq) {
 			a = other
 		}
 	}
+	return a
+}
+
+func (s *state) finishInstalments() {
+	for s.nextToProceed() != nil {
+		s.proceed()
+	}
+}
+
+// proceed writes one instalment, and returns its size.
+func (s *state) proceed() (zones int64) {
+	a := s.nextToProceed()
 	if a == nil {
 		return 0
 	}

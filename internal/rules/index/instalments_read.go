@@ -5,7 +5,11 @@ package index
 // While it closes sky, a query that meets nothing which it has written has found just the old edition.
 // Any other waits. While it opens sky, the new edition is all there, and a query leaves out the rest.
 
-import "context"
+import (
+	"context"
+	"iter"
+	"slices"
+)
 
 // Switching has the editions that are half written. It is replaced whenever one of them begins a chore or finishes.
 type Switching struct {
@@ -95,6 +99,20 @@ func (x *Index) ReadWhole(ctx context.Context, read func(*Switching) (waits bool
 			}
 		}
 	}
+}
+
+// AllButCovers is All, less the covers of editions that are half written. It never waits for those.
+func (x *Index) AllButCovers() (entries iter.Seq[*Entry], cursor uint64) {
+	_ = x.ReadWhole(context.Background(), func(h *Switching) (waits bool, _ error) { // It cannot fail.
+		all, at := x.All()
+		cursor, entries = at, func(yield func(*Entry) bool) {
+			all(func(e *Entry) bool {
+				return slices.ContainsFunc(h.editions, func(w *instalments) bool { return w.isCover(e) }) || yield(e)
+			})
+		}
+		return false, nil
+	})
+	return entries, cursor
 }
 
 // IsSwitching reports whether an edition of a set is half written.

@@ -3,8 +3,11 @@ package index
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -164,4 +167,59 @@ func TestALargeSheafThatIsRefusedGoesInInstalments(t *testing.T) {
 	p.run(10 * second)
 	require.Zero(t, p.state.Load().sheaves.Len())
 	require.Zero(t, p.Cursor())
+}
+
+func TestNoQuerySeesHalfOfALargeEdition(t *testing.T) {
+	const zones = instalmentZones + 50
+	p := newPool(t)
+	p.switchWhole(Done, p.staging(cells(zones, 0)...))
+	area := plan(rectangle(-100, 900, 100*zones+100, 200, 0, hour))
+	var over atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer over.Store(true)
+	for _, query := range []func(*Page) error{
+		func(page *Page) error { return p.QueryInto(t.Context(), page, area, ID{}, 1<<20) },
+		func(page *Page) error { return p.QueryAreasInto(t.Context(), page, []*geo.Plan{area}, ID{}, 1<<20) },
+	} {
+		readers.Go(func() {
+			for page := new(Page); !over.Load() && assert.NoError(t, query(page)); {
+				versions := map[uint64]bool{}
+				for _, m := range page.Matches {
+					versions[uint64(m.Entry.Version)] = true
+				}
+				assert.Equal(t, [2]int{zones, 1}, [2]int{len(page.Matches), len(versions)}, "zones and editions")
+			}
+		})
+	}
+	for shift := 1; shift < 8 && !t.Failed(); shift++ {
+		p.switchWhole(Done, p.staging(cells(zones, shift)...))
+	}
+}
+
+func TestFreeingAProviderEndsAllOfItsHalfWrittenEdition(t *testing.T) {
+	for name, heir := range map[string]string{"its own": "a", "the provider's that vouched last": "b"} {
+		t.Run(name, func(t *testing.T) {
+			p := newPool(t)
+			amend := func(edit func(*charter.Charter)) {
+				a := p.amendment(edit)
+				for _, member := range p.Charter().Providers {
+					a.Amendment.Sign(member.ID, keyOf(member.ID))
+				}
+				p.must(Done, "c", a)
+				p.reload()
+			}
+			p.must(Done, "a", p.movingNorth())
+			p.must(Done, "a", &Proceed{})
+			amend(func(c *charter.Charter) {
+				c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: heir}}
+			})
+			amend(func(c *charter.Charter) { c.Remove(heir) })
+			amend(func(c *charter.Charter) { c.Freed = []string{heir} })
+			p.run(10 * second)
+			require.False(t, p.HasInstalments("a"))
+			require.Zero(t, p.Usage("a").Entries+p.Usage("b").Entries)
+			require.NoError(t, p.Verify())
+		})
+	}
 }
