@@ -58,3 +58,16 @@ The p99 was not measured on a quiet machine, so the target is not shown to be me
 - Changes of the set by hand wait. A restriction that is published by hand under the id of a zone that is still to come keeps that id, and the zone takes another.
 - The provider's quota allows for both editions meanwhile.
 - The switch itself still grows, by half a microsecond a zone.
+
+## A second check
+
+Two faults were found by reading whatever else walks all entries, and each has a test that failed.
+
+- **A backup listed covers** as the provider's own restrictions: 2,150 for an edition of 2,000. By the code, a successor would have flagged each as lost, and no import lifts such a flag. A listing now leaves them out.
+- **Freeing a provider missed the zones that were still to come.** 450 of 600 were then written, and nobody could lift them. An amendment that frees a provider or changes the authorities now finishes all instalments first. That is one long step, but only when the two coincide.
+
+`TestNoReadSeesHalfOfASwitch` had gone from 300 zones to 200, so nothing raced a query against instalments. `TestNoQuerySeesHalfOfALargeEdition` now does. `Index.All` does show half an edition, and so may the console's map.
+
+On real processes an edition moved 10,000 zones. The importing provider and one other were killed at its first write. Readings finished it, and all four live providers, one of them restarted, showed the same 10,000 zones. **But a query over them waited 5.4 s.** For 50,000 that would be nearly half a minute, and queries of several areas wait anywhere. Any node whose query waits could send `Proceed`. That is not built.
+
+Four flights that 6fd9596b had cleared were each flagged by their new zone, after a restart and the gate. Streams, F3548 queries and a real successor were not tried between instalments.

@@ -37,3 +37,5 @@ A node's copy of the index now keeps its own provider's flights in a spatial ind
 The earlier attempt had failed because cheap searches no longer made the tracker skip a swarm's queue, while each still counted as 20 µs. These count as 3 µs at least, and set no timer, so 1,200 of them fit in one turn.
 
 It costs 32 bytes for each of a provider's own volumes, and one more insertion for each of its own plans, outside the ordered step. The swarm's own provider still finds every drone under every hazard, and is left to the turns above.
+
+A second check read each way in which that index is filled: an insertion, a snapshot and a reset. Each knows the provider first. On real processes, restarted nodes flagged their flights under [a new edition](instalments.md). No swarm was tried.

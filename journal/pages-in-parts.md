@@ -33,3 +33,7 @@ The body is synced half a megabyte at a time, as snapshots are, so a log's sync 
 - A node has the runs' hashes only for the pages that it cut. It opens the whole of a minute that it fetched, or thinned.
 - A question still reads about a seventh of that benchmark's bytes, since a part has 64 KiB and each provider has its own.
 - Cutting a page still hashes every holding, at about 18 µs each. [Nodes take turns](turn-of-the-minute.md) at that.
+
+## A second check
+
+On real processes, 72 questions each asked for up to 64 of 10,000 zones in a grid. Every answer had the right number of holdings, and verified. 48 were in a pool that 6fd9596b had begun: before its gate, in that minute, and in the next. Thinned and fetched pages were not tried.

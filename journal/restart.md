@@ -55,3 +55,7 @@ Saving a small state's snapshots twice as often would halve its longest replay. 
 ## Built, and not merged
 
 The stored state can name a run of entries whose signatures the node has checked, so that a restart skips them. In three turns, a lone node on four threads replayed 22,037 entries in 1.61, 1.54 and 1.44 s without that, and 1.36, 1.04 and 1.23 with it. Processor time fell from 4.0 s to 3.2. It adds about 55 bytes to each record, and needs a review, since a mistake would let a forged batch count.
+
+## A second check
+
+A reading of the parallel load found no fault. A node that was killed in the middle of [a large edition](instalments.md) came back with the same 10,000 zones as its peers. Whether it began from a snapshot was not checked, and nothing larger was tried.

@@ -186,7 +186,7 @@ func TestNoQuerySeesHalfOfALargeEdition(t *testing.T) {
 			for page := new(Page); !over.Load() && assert.NoError(t, query(page)); {
 				versions := map[uint64]bool{}
 				for _, m := range page.Matches {
-					versions[uint64(m.Entry.Version)] = true
+					versions[m.Entry.Version] = true
 				}
 				assert.Equal(t, [2]int{zones, 1}, [2]int{len(page.Matches), len(versions)}, "zones and editions")
 			}
