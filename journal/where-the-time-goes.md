@@ -73,3 +73,7 @@ A first try at the nation never began. Each generator launched its drones 500 at
 ## Do the cures carry scale 10, and does it outlast faults?
 
 Admission, the collector, the search, history, the hold and the leader's lanes have each been changed since the first table, and each was measured on a small pool. The same 25 machines must say what they gain together. And no pool under such a load has yet lost a zone, a provider, its power or a disk.
+
+## Is the nation carried now?
+
+Its first run collapsed at the leader's lanes, and at the turn of a minute. Both have been mended on small pools, and only the 62 machines can show whether that was all.
