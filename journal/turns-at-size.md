@@ -61,6 +61,14 @@ At scale 10, filings also waited 230 ms for the leader, at every provider.
 - **That the 1 MiB which is prepared ahead had run out.** A lane waits for the leader to prepare its commands, so that bounds the bytes under way. In the simulation, with commands of 600 bytes, it did not bind at 15,000 a second even with a round trip of 90 ms. It did at 30,000 a second and 60 ms: the p99 was 173 ms, against 105 with 2 MiB. So scale 20 may need more.
 - **Late preparing does bind.** When the simulated leader prepared only half of its entries ahead, 15,000 a second at 90 ms had a median of 364 ms, against 146. A leader that is short of processors could do the same, and nothing yields to that work as it does to applying. This was not seen on real nodes, where [relayed batches](shares.md#a-large-providers-lane-collapsed) are the likelier cause.
 
+## A second look
+
+A second reader found no lost wake-up and no leaked turn. A single node, built with `-race` and held to one or two cores of a loaded machine, then took queries from 600 connections, of which a seventh hung up. It also met emergencies, a revocation, a pause of 4.3 s and a shutdown. No answer was stale or missing, the revoked credential got no more, and nothing was left in progress.
+
+On two cores, all 41 emergencies cleared, the slowest in 0.65 s. On one, they took up to 3.4 s both before these changes and after. In the run with the pause, they took up to 6.7 s, and one was refused. Those who hung up came back at once, 290 times a second, which is probably more than such a node can even read. That was not traced.
+
+**`TestStalledUploadsHoldNoTurn` failed now and then, and did so before these changes too.** It opened 304 uploads in turn, and needs all of them open at once. In a program whose processors are all busy, each dial waits for the runtime to look at the network. So the first upload's 4 s ran out before the last had begun. It now opens them together, under the same limits. Beside four spinning goroutines on two processors, it had failed 8 times of 8, and now passed 12 of 12.
+
 ## Left as they are
 
 These are shares of all nodes' processor time, on the fifteen machines.

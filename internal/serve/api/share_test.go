@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -75,14 +77,21 @@ func TestStalledUploadsHoldNoTurn(t *testing.T) {
 	t.Parallel()
 	n := serveOne(t)
 	lengths := slices.Concat(slices.Repeat([]int{MaxBodyBytes}, 4), slices.Repeat([]int{1000}, 300))
+	// All must be open before the first one's time is up. In turn, each dial could wait 10 ms for a busy program to look at the network.
+	var opening sync.WaitGroup
 	for i, length := range lengths {
-		conn, err := net.Dial("tcp", n.web.Listener.Addr().String())
-		require.NoError(t, err)
-		defer conn.Close()
-		_, err = fmt.Fprintf(conn, "PUT /v1/flights/%d HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{ ",
-			i, n.Credentials.Operator, length)
-		require.NoError(t, err)
+		opening.Go(func() {
+			conn, err := net.Dial("tcp", n.web.Listener.Addr().String())
+			if !assert.NoError(t, err) {
+				return
+			}
+			t.Cleanup(func() { _ = conn.Close() })
+			_, err = fmt.Fprintf(conn, "PUT /v1/flights/%d HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{ ",
+				i, n.Credentials.Operator, length)
+			assert.NoError(t, err)
+		})
 	}
+	opening.Wait()
 	stalled := func() bool { return n.server.scheduler.InProgress(Write) == len(lengths) }
 	require.Eventually(t, stalled, 3*time.Second, time.Millisecond)
 	file(t, n.operator, "hop", plan(pad(0)))
