@@ -72,4 +72,18 @@ Both rules are the leader's alone, and change only when a batch is appended. Tur
 | The leader tells a sender that it holds its batches, which then relays only the oldest | A lying leader could hold a node to one batch in each timeout |
 | A sender counts its siblings' progress as its own | A node whose own link to the leader is broken would not find out |
 
-**What is left:** after such a pause, a provider that fills its lane still has some commands overtaken again and again, for the 5 s of relaying. And a wary leader still checks signatures under its lock.
+### Two more faults, after a second run
+
+In the next run of a nation, seats accused three honest leaders of censorship. So the test was made 8 s long, and asked for no alarm. It found two faults. With one queue, the first had needed a pause of 1.5 s.
+
+1. **A provider's own seat accused the leader.** What it relays for a sibling joins their own lane, where the leader rightly holds it. A seat now watches only rivals' batches, as it already left its own to them.
+2. **Commands were overtaken again and again,** for the 5 s of relaying, until some expired. Seats relay only some of a flood, and each such batch voided the rest. A node now stops relaying once it finds a batch overtaken. If its link to the leader is truly broken, and it sends more than seats will relay, that costs it one more timeout each time.
+
+| The leader's machine pauses for 0.7 s; 8 s of load | Done | In vain | p99, s | False alarms |
+|---|---|---|---|---|
+| One queue | 4,210 | 1,135 | 4.7, and some expired | 0 |
+| Turns, and dropping what is overtaken | 7,685 | 207 | 4.4 | 1 |
+| And no seat watches its siblings | 7,535 | 3 | 4.8, and some expired | 0 |
+| **And relaying ends when it overtakes** | 8,008 | 3 | 2.8 | 0 |
+
+**What is left.** The nation's accusers were rivals' seats, so the first fault does not explain them, and the simulation has not shown their case. Our guess is that a leader whose machine is seconds behind holds even a seat's lane, until it has prepared what that lane last sent. And a wary leader still checks signatures under its lock.

@@ -97,3 +97,7 @@ A model that had not written the code ran it on real processes. Four importers r
 Dropping a set's earlier sheaf whenever a later one opens would be simpler. But an import that was held up opens its sheaf late, and would then spoil the newer edition's even with room for both.
 
 A switch that renamed all of 50,000 zones held a rival's clearance for 2.0 s, on a busy machine, and no report for over 0.1 s. So did 150 zones of 15,000 vertices, though it is not known whether their switch or their staging did that.
+
+## A failed import can take over 5 s
+
+`TestChaosAsZonesAreLost` failed once, at a load average of 240: an import got 503 after 5.13 s. It was sent just as every seat was killed. From the code, each step of an import waits up to 4 s, and begins only after the file has been read and earlier zones have been staged. So we infer that those took 1.1 s on that machine. The fault runs let an import that succeeds take longer than 5 s, and not one that fails. Neither the check nor the wait was changed.

@@ -43,7 +43,8 @@ func (od *ordering) onRelays(from *peer, batches [][]byte) {
 		}
 		od.toLeader(data, 0)
 		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.sender.party == from.party })
-		if !watched && !od.leading() && od.counts() && !od.Notary.Trusted {
+		// What this seat relays for a sibling joins their provider's own lane, where the leader may rightly hold it.
+		if !watched && from.party != od.peers.party && !od.leading() && od.counts() && !od.Notary.Trusted {
 			in.watches = append(in.watches, watch{
 				sender: from, data: data, fingerprint: fingerprint(data), round: od.reads.wantFresh(), since: od.now, heard: true,
 			})

@@ -85,7 +85,7 @@ func TestNodesThatWaitInTheirProvidersLaneWasteNothing(t *testing.T) {
 			// The lane passes 1,000 commands a second, and each of six nodes keeps 150 under way.
 			var all []*fate
 			windows := make([][]*fate, len(large))
-			for step := range 1000 {
+			for step := range 1600 {
 				if step >= 200 && step < 205 {
 					leader.taskTakes = pause
 				}
@@ -106,8 +106,9 @@ func TestNodesThatWaitInTheirProvidersLaneWasteNothing(t *testing.T) {
 			slices.Sort(waits)
 			t.Log(len(all), "commands,", wasted, "in vain; waits:", waits[0], waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 			require.Positive(t, waits[0])
-			require.Greater(t, len(all), 4500)
+			require.Greater(t, len(all), 7000)
 			require.Less(t, wasted, len(all)/10)
+			require.Empty(t, w.judge.alarms, "holding a flood back is not censorship")
 			require.Same(t, leader, w.leader())
 		})
 	}
