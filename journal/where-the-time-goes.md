@@ -85,7 +85,7 @@ The build is 89e3d7f1, on another set of such machines. Scale 10 is one run of 3
 | To the leader and back | 234; 455 | 76; 78 |
 | Until enough seats have saved it | 31; 13 | 32; 21 |
 | Applying | 22; 19 | 27; 91 |
-| A node's slowest 1%: at half of the nodes; at 90%; at the last | 3,158; 3,676; 3,690 | 2,070; 2,794; 2,883 |
+| A node's slowest 1%: at half of the nodes; at 90%; at the last | 3,158; 3,676; 3,690 | 2,033; 2,794; 2,883 |
 | Computing; in the kernel; idle for the disk; otherwise idle, % | 54; 24; 3; 19 | 54; 27; 3; 16 |
 | Cores of a mean node; its least is 1.6 | 4.2 | 4.3 |
 | The largest node, MB | 2,622 | 3,429 |
@@ -111,7 +111,7 @@ Each is one run with every answer checked, and none was wrong. Both were void, b
 | Fault | What happened |
 |---|---|
 | Every node of the leader's provider is killed | No request failed at the other providers. Their longest wait was 461 ms |
-| A zone is cut off, with a node of every provider, two seats and the leader. It then loses its power. After 23 s it returns, one node with an empty disk | No request failed. Two siblings had the seats within 2.3 s. Answers were `majority` until the zone returned. The nodes with disks served again 2 s after they started, and the empty one had its snapshot after 3.1 s. Seats were spread again 18 s later |
+| A zone is cut off, with a node of every provider. Two of those are seats, and one leads. It then loses its power. After 23 s it returns, one node with an empty disk | No request failed. Two siblings had the seats within 2.3 s. Answers were `majority` until the zone returned. The nodes with disks served again 2 s after they started, and the empty one had its snapshot after 3.1 s. Seats were spread again 18 s later |
 
 While the zone was away, ten nodes carried the load of fifteen, and the typical write took about 100 ms. Requests through the Go client had a p99 of 0.95 s over the run, and the longest took 5.7 s, so the target of 1 s is missed. **The generator's own sender did worse,** with waits of 2 to 6.8 s throughout. On one machine a frozen node's kernel still accepts connections, but a machine that has gone answers no dial, and the sender waited those out. It now cuts them off. That has not been run at size.
 
@@ -123,6 +123,6 @@ Its first run collapsed at the leader's lanes, and at the turn of a minute. Both
 
 It cannot be compared with the first. These machines had the older processors (family 25), and five nodes lost 18 to 30% of their time to their hosts. One generator fell into a storm of handshakes, and was 14 s late. Tracks were also new, and their cost at this size is not known.
 
-Nodes' machines were about half idle, so they were waiting, and for the leader. The lead changed five times in 46 s: twice because a majority found the leader slow, and three times after seats had [accused it of censorship](shares.md#two-more-faults-after-a-second-run). Small providers had a typical filing of 150 to 370 ms. The slowest 1% of filings spent 2.6 s in tries that got no verdict.
+Nodes' machines were about half idle, so they were waiting, and for the leader. The lead changed five times in 46 s: three times because a majority found the leader slow, and twice after seats had [accused it of censorship](shares.md#two-more-faults-after-a-second-run). The slowest 1% of filings waited 2.6 s for the pool, beyond any write that got a verdict.
 
 So what stands in the way of a nation is the leader under overload: its one lock, its lanes, and elections that do not help. The next run should check the processors before it starts, take a trace of the leader, and step up from half a nation to find the ceiling.
