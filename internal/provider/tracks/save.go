@@ -27,11 +27,18 @@ const (
 	batchBytes = 32 << 10
 )
 
+// batch is the reports for one piece.
+type batch struct {
+	flight  index.ID
+	reports []point
+	crowded bool
+}
+
 type sealed struct {
 	book.Put
 	flight  index.ID
 	firstMS int64
-	// turn is the one in which it was sealed.
+	// turn is the one from which it has waited for the leader.
 	turn int
 }
 
@@ -40,6 +47,8 @@ func (k *Keeper) Start(ctx context.Context, duties *attempts.Duties) {
 	context.AfterFunc(ctx, k.book.Watch(canaryKey, func(book.Event) { k.missed.Store(true) }))
 	k.listen()
 	duties.Every(ctx, turnInterval, func() { k.save(ctx, false) })
+	duties.Go(func() { k.answer(ctx) })
+	duties.Go(func() { persist(ctx, k.ask) })
 }
 
 // Flush saves all that the node has heard, as it stops.
@@ -49,13 +58,23 @@ func (k *Keeper) mayWrite() bool {
 	return k.book.PoolVersion() >= firstVersion && k.book.Available() == nil && k.config.BookIsOpen()
 }
 
-func (k *Keeper) save(ctx context.Context, all bool) {
+// beginSaving waits for any other turn of saving. It returns false if ctx ends first.
+func (k *Keeper) beginSaving(ctx context.Context) bool {
 	select {
 	case k.saving <- struct{}{}:
-		defer func() { <-k.saving }()
+		return true
 	case <-ctx.Done():
+		return false
+	}
+}
+
+func (k *Keeper) endSaving() { <-k.saving }
+
+func (k *Keeper) save(ctx context.Context, all bool) {
+	if !k.beginSaving(ctx) {
 		return
 	}
+	defer k.endSaving()
 	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
 	k.listen()
@@ -79,22 +98,17 @@ func (k *Keeper) save(ctx context.Context, all bool) {
 
 // sealDue returns the earliest date that is left in any buffer.
 func (k *Keeper) sealDue(all bool) (openMS int64) {
-	type due struct {
-		flight  index.ID
-		reports []point
-		crowded bool
-	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.turn++
 	openMS = math.MaxInt64
-	var taken []due
+	var taken []batch
 	for i := range k.shards {
 		s := &k.shards[i]
 		s.mu.Lock()
 		for id, b := range s.buffers {
 			if reports, crowded := b.take(id, all); len(reports) > 0 {
-				taken = append(taken, due{id, reports, crowded})
+				taken = append(taken, batch{id, reports, crowded})
 			}
 			if len(b.reports) == 0 {
 				delete(s.buffers, id)
@@ -104,7 +118,16 @@ func (k *Keeper) sealDue(all bool) (openMS int64) {
 		}
 		s.mu.Unlock()
 	}
-	for _, d := range taken {
+	k.queue(taken)
+	return openMS
+}
+
+// queue seals batches, and adds them to unsaved. The caller holds mu.
+func (k *Keeper) queue(batches []batch) {
+	for _, d := range batches {
+		if len(d.reports) == 0 {
+			continue
+		}
 		if k.unsavedBytes > maxUnsavedBytes {
 			k.missed.Store(true)
 			break
@@ -112,7 +135,6 @@ func (k *Keeper) sealDue(all bool) (openMS int64) {
 		put, firstMS := seal(d.flight, d.reports, d.crowded)
 		k.unsaved, k.unsavedBytes = append(k.unsaved, sealed{put, d.flight, firstMS, k.turn}), k.unsavedBytes+sealedBytes+len(put.Value)
 	}
-	return openMS
 }
 
 // savePieces reads unsaved with no lock, since only a turn of saving changes that.

@@ -5,6 +5,7 @@
 // book (save.go). The book then copies it, backs it up and restores it like any other record.
 //
 // Every node hears the reports, and holds its pieces until the book has them. So the loss of a node loses nothing.
+// When it returns, the others save what it lacks (siblings.go).
 //
 // A track with a hole cannot say by itself whether the drone was silent or the record was lost. So a node
 // also saves which times it has listened through, after all their pieces (listened.go). A hole in any other time is lost.

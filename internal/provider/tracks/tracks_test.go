@@ -24,7 +24,7 @@ import (
 
 var acme = provider.Caller{Operator: "acme"}
 
-// world is a pool on a simulated clock, whose provider alpha has two nodes.
+// world is a pool on a simulated clock, whose provider alpha has two nodes or more.
 type world struct {
 	*testing.T
 	*providertest.Pool
@@ -36,9 +36,11 @@ type world struct {
 
 func inWorld(t *testing.T, test func(w *world)) { inVersion(t, 6, test) }
 
-func inVersion(t *testing.T, version versions.Pool, test func(w *world)) {
+func inVersion(t *testing.T, version versions.Pool, test func(w *world)) { inPool(t, version, 2, test) }
+
+func inPool(t *testing.T, version versions.Pool, nodes int, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, Pool: providertest.New(t, providertest.Options{Nodes: 2, BookVersion: version, Retention: 10 * time.Minute})}
+		w := &world{T: t, Pool: providertest.New(t, providertest.Options{Nodes: nodes, BookVersion: version, Retention: 10 * time.Minute})}
 		w.a, w.b = w.Node("alpha-1"), w.Node("alpha-2")
 		w.wait(3500 * time.Millisecond)
 		w.start = time.Now()
