@@ -88,6 +88,41 @@ Two drones reported random places twice a second, one at its provider's three no
 
 - Two clean rolling restarts lost nothing.
 - **Killing the nodes in turn lost five reports of each, and the tracks claimed to be whole.** Runs within 10 s of each other were chained into one leg, and losses were sought only between legs. A leg now ends at a time that no node vouches for, and the same stored data shows a lost gap of 3 s.
-- The loss itself remains, although each node was ready before the next died. A restarted node does not get what its siblings hold in memory. They could save their buffers when a sibling returns, at the cost of a burst of pieces just then. That was not built.
-- A loss of 2 s or less is still not shown. Nor, by the code, is one of under 10 s inside a piece, as when all nodes are briefly cut off from the rival that takes the reports. That was not tried.
+- The reports were lost although each node was ready before the next died. [The next section](#crashes-in-turn) has the fix.
+- A loss of 2 s or less is still not shown. Nor, by the code, is one of under 10 s inside a piece, as when all nodes are briefly cut off from the rival that takes the reports.
 - A regulator's token was sent to every route under `/v1`. It got 403 for every write that takes a credential but its own subscriptions, and saw no details or pass. Another operator got 404 or 403 for the track. No id or operator's name can begin with `=`.
+
+## Crashes in turn
+
+A restarted node did not get what its siblings held in memory, so each crash took away one of three copies for up to 80 s. Now a node that starts deletes a key that never has a record. Every node watches that key, and saves all that it holds. No stored format or message has changed.
+
+| Option | Outcome |
+|---|---|
+| Save when a sibling dies | Not built. Tracks have no word of a death, and the burst would come during the election |
+| Send the buffers to the node that returns | Not built. It needs a new message, and moves 2 kB a drone where a piece has 80 bytes |
+| Empty the buffers when asked, as at a clean stop | Not built. Each node would cut at its own moment, and the minute would be stored once for each |
+| Save copies when asked, and keep the buffers | Chosen. The usual pieces stay alike, and a reader lets them stand for the copies |
+| Ask and answer in the turn of each second | Not built. A node is ready 0.5 s after its start, so three can crash within two turns. Both steps are tried every 50 ms |
+| Also vouch for the time that was copied | Not built. A report that comes late could then be lost and called a silence. So a true silence just before crashes in turn reads as lost |
+| Hold back `/readyz` until the siblings have saved | Not built. A clearance would wait for tracks, and for a sibling that may be dead. The moment that this leaves is a known issue |
+
+A drone reported random places about twice a second to real processes. In each round its provider's three nodes were killed in a random order, each as soon as the last answered `/readyz`.
+
+| Build | Rounds | Answered reports | Missing from the track |
+|---|---|---|---|
+| Without the ask | 2 | 27 | 23 |
+| With it | 8 | 106 | 0 |
+
+`TestCrashesInTurnLoseNothing` does the same on simulated time, with two nodes and with three. Every seed failed without the ask.
+
+Each start costs about one more piece for each drone aloft. At 33,000 drones that is about 2.6 MB in 80 transactions, from each sibling that does not find them in the book already. Those figures are computed, and **the effect on a clearance's wait was not measured**. The track above had six legs, since no one node had heard a whole minute.
+
+### Losses that are still not marked
+
+No simple rule was found, so all three are [known issues](../docs/known-issues.md).
+
+- **2 s or less.** Counting every unvouched moment as a loss was tried, and marks it. But an election then turned a true silence of 21 s into a loss, and a node that had just restarted called the time since the last report lost. Nodes look only once a second at whether they listen.
+- **Under 10 s inside a piece.** Thinning has dropped the times of the reports, so a reader cannot see the hole. Ending a run wherever the node did not listen would store the minute again for each node at each election. It would still miss a cut from one rival alone.
+- **Heard by one node.** Its siblings listened all the while, and vouch for that time.
+
+The last two need each node that takes reports to number its messages, so that a listener vouches only for times with no number missing. That changes the message between providers.

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -65,4 +68,21 @@ func TestKnownIssueATrackHidesTheLossOfWhatOneNodeHeard(t *testing.T) {
 		w.fly(w.b, 5)
 		w.a.Restart(w)
 	})
+}
+
+func TestKnownIssueANodeIsReadyBeforeItsSiblingsHaveSavedTracks(t *testing.T) {
+	var missing []float64
+	inWorld(t, func(w *world) {
+		sent := w.flyAtRival(5 * time.Second)
+		w.a.Kill()
+		w.b.BookLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
+		w.a.Restart(w)
+		w.wait(100 * time.Millisecond)
+		require.NoError(w, w.a.Provider.Ready())
+		w.b.Kill()
+		w.b.BookLog.Intercept(nil)
+		w.b.Restart(w)
+		missing = w.missing(w.a, sent)
+	})
+	known.Issue(t, len(missing) == 0, "the track lacks the reports at %v", missing)
 }

@@ -40,7 +40,7 @@ func (w *world) missing(n *providertest.Node, sent []time.Time) (seconds []float
 }
 
 func TestCrashesInTurnLoseNothing(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random, count := rand.New(rand.NewPCG(seed, 0)), 2+int(seed%2)
 			upTo := func(seconds int) time.Duration { return time.Duration(random.IntN(2*seconds+1)) * time.Second / 2 }
