@@ -78,7 +78,7 @@ func TestKnownIssueANodeIsReadyBeforeItsSiblingsHaveSavedTracks(t *testing.T) {
 		w.b.BookLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
 		w.a.Restart(w)
 		w.wait(100 * time.Millisecond)
-		require.NoError(w, w.a.Provider.Ready())
+		require.NoError(w, w.a.Ready())
 		w.b.Kill()
 		w.b.BookLog.Intercept(nil)
 		w.b.Restart(w)

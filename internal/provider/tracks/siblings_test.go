@@ -51,7 +51,7 @@ func TestCrashesInTurnLoseNothing(t *testing.T) {
 					n.Kill()
 					sent = append(sent, w.flyAtRival(upTo(3))...)
 					n.Restart(w)
-					for w.wait(0); n.Provider.Ready() != nil; {
+					for w.wait(0); n.Ready() != nil; {
 						w.wait(100 * time.Millisecond)
 					}
 					w.wait(100 * time.Millisecond)
