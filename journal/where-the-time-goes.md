@@ -126,3 +126,14 @@ It cannot be compared with the first. These machines had the older processors (f
 Nodes' machines were about half idle, so they were waiting, and for the leader. The lead changed five times in 46 s: three times because a majority found the leader slow, and twice after seats had [accused it of censorship](shares.md#two-more-faults-after-a-second-run). The slowest 1% of filings waited 2.6 s for the pool, beyond any write that got a verdict.
 
 So what stands in the way of a nation is the leader under overload: its one lock, its lanes, and elections that do not help. The next run should check the processors before it starts, take a trace of the leader, and step up from half a nation to find the ceiling.
+
+## The peak on one machine
+
+These runs took turns on a machine of 32 cores that ran nothing else, for 62 s each with `--round-trip 30ms` and new seeds. None was void, no request failed, and no answer was wrong. The later build also keeps tracks. "Host" is the seconds for which its processors waited for their host.
+
+| Build | Clearance p99 | Query p99 | Nodes' cores | Largest node, MB | Host |
+|---|---|---|---|---|---|
+| 9cb0c391 | 72.3, 59.7, 60.9 | 51.0, 41.5, 42.1 | 13.3, 12.5, 12.6 | 501, 449, 486 | 45, 3, 7 |
+| 603bc9e5 | 63.8, 63.3, 61.2 | 44.6, 43.0, 41.1 | 13.2, 13.2, 12.4 | 515, 509, 478 | 36, 37, 9 |
+
+So the work on scale changed nothing that these runs can show at the peak, and the targets of 60 ms, 10 cores and 400 MB are missed. The slowest 1% of filings waited 8 ms on average for the pool beyond their own write. That fits about one in four of them taking a read round first. Which filings do so has not been traced.
