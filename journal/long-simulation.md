@@ -20,3 +20,11 @@ The new rules for moves rest on argument and on the simulation. The spin models 
 A wrong guess: seed 324 passed once the probes had changed, and looked like another case of 479. It had only been
 reshuffled. Any change to timing gives every seed a new history, so a cure counts only on the commit where the seed
 failed, and a whole pass counts only for the core that ran it.
+
+## Two seeds after zones and heirs
+
+New rules moved every schedule onto other paths, and two seeds then failed.
+
+**`TestSchedulesOfABookWhoseSeatsMove/190` was the product's.** A node found itself behind, and queued a note that its log lacks entries. It caught up before the disk had written that. The host clears the note once in each start, and found none to clear, so the note stayed on a whole log. After its next reboot the book counted it as a second holder that had lost entries, and waited for an administrator. A node now counts as caught up only once that note is written.
+
+**`TestSoundMajoritySchedules/121` was the test's.** The fourth seat's sync took 255 ms, so a write or a read took about 520 ms of the 755 allowed. But the test waited until a node had no read at all in progress, and the load kept beginning later ones. It now also accepts a node that has proved the test's own read, and every earlier one, within the same limit.

@@ -15,7 +15,12 @@ func (c *Core) Ready() bool { return c.reads.available() && c.election.leaderAli
 
 // CaughtUp reports whether this node has all that its disk may once have lacked. A rival's seat
 // that counts has, even if the pool has yet to serve a read: commits already rest on its disk.
+//
+// It waits for any note that the log lacks entries, since the host clears that note only once.
 func (c *Core) CaughtUp() bool {
+	if slices.ContainsFunc(c.writer.pending, func(w pendingWrite) bool { return w.lacking }) {
+		return false
+	}
 	return c.reads.available() || !c.Notary.Trusted && c.counts() && !c.returning()
 }
 
