@@ -28,3 +28,11 @@ New rules moved every schedule onto other paths, and two seeds then failed.
 **`TestSchedulesOfABookWhoseSeatsMove/190` was the product's.** A node found itself behind, and queued a note that its log lacks entries. It caught up before the disk had written that. The host clears the note once in each start, and found none to clear, so the note stayed on a whole log. After its next reboot the book counted it as a second holder that had lost entries, and waited for an administrator. A node now counts as caught up only once that note is written.
 
 **`TestSoundMajoritySchedules/121` was the test's.** The fourth seat's sync took 255 ms, so a write or a read took about 520 ms of the 755 allowed. But the test waited until a node had no read at all in progress, and the load kept beginning later ones. It now also accepts a node that has proved the test's own read, and every earlier one, within the same limit.
+
+## A stop that is still open
+
+At 00630e0b, `TestSchedulesWithHandoversAndSlowNodes/1098` ends with no leader. No answer is wrong. In a pool of four, one provider retires the node that has its seat. Before that seat has moved, a second provider hands its own to a sibling, and the leader gives up. The other three old seats and the heir all run and hear each other, but the old seat stays in an earlier term, and nobody is elected in 50 s.
+
+**The cause has not been found, and the fault is not fixed.** The seed reached it only because seats had stopped watching their siblings' batches, which moved its path. That rule now applies only where a leader counts work, which the simulation's schedules do not. So the seed passes again, and that clears nothing. To see the stop, run this at 00630e0b:
+
+    AIRPACT_LONG=1 AIRPACT_SEED=1098 go test ./internal/replica/simulation -run '^TestSchedulesWithHandoversAndSlowNodes$'

@@ -43,8 +43,9 @@ func (od *ordering) onRelays(from *peer, batches [][]byte) {
 		}
 		od.toLeader(data, 0)
 		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.sender.party == from.party })
-		// What this seat relays for a sibling joins their provider's own lane, where the leader may rightly hold it.
-		if !watched && from.party != od.peers.party && !od.leading() && od.counts() && !od.Notary.Trusted {
+		// What this seat relays for a sibling joins their provider's own lane, where a leader that counts work may rightly hold it.
+		mayBeHeld := od.shares != nil && from.party == od.peers.party
+		if !watched && !mayBeHeld && !od.leading() && od.counts() && !od.Notary.Trusted {
 			in.watches = append(in.watches, watch{
 				sender: from, data: data, fingerprint: fingerprint(data), round: od.reads.wantFresh(), since: od.now, heard: true,
 			})
