@@ -137,3 +137,7 @@ These runs took turns on a machine of 32 cores that ran nothing else, for 62 s e
 | 603bc9e5 | 63.8, 63.3, 61.2 | 44.6, 43.0, 41.1 | 13.2, 13.2, 12.4 | 515, 509, 478 | 36, 37, 9 |
 
 So the work on scale changed nothing that these runs can show at the peak, and the targets of 60 ms, 10 cores and 400 MB are missed. The slowest 1% of filings waited 8 ms on average for the pool beyond their own write. That fits about one in four of them taking a read round first. Which filings do so has not been traced.
+
+## How much of a nation is carried, and what does its leader do?
+
+Both runs of a nation began beyond the pool's ceiling, so they show a collapse and not its first cause. The same 62 machines must step up from half a nation, with a trace of the leader at each step. Forty-five nodes that each apply every write do not fit on fewer.
