@@ -87,6 +87,20 @@ That is one condition in `price`, and the search already had steps straight up. 
 
 The rules cost the judge nothing, since its routes are level: on seed 7703, which was new, the three skies in the manual gave 98%, 99% and 99%. Scale 10 and the Swiss zones were not run again.
 
+## How good they are
+
+Each sky below had 100 blocked routes of 1 to 8 km a leg, a third of them out and back. A route has a detour if this search found one, or a brute-force search of whole routes did. The shortest is the shorter of theirs.
+
+| Sky | Have a detour | Found within 10% of the shortest, in 100 ms | Median ms | p99 ms |
+|---|---|---|---|---|
+| The peak's traffic | 87 | 85 (98%) | 1.1 | 93 |
+| 180 closures over 20 km | 98 | 97 (99%) | 2.4 | 82 |
+| Those closures in the peak's traffic | 96 | 95 (99%) | 1.5 | 64 |
+
+The times are of the search alone, also where it finds nothing, on a busy AMD EPYC. The slowest took 101 ms.
+
+    AIRPACT_LONG=1 go test ./internal/rules/detour -run 'TestCompareWithBruteForce/(scale-1$|closures|both)' -v -timeout 1h -seed 7703 -routes 100
+
 ## What is left
 
 - A search never lengthens a leg just to arrive later. Some of its misses are routes that brute force cleared with no extra distance at all.

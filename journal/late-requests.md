@@ -127,3 +127,18 @@ A hold used to count from the request's head. It now counts from when the reques
 **What remains cannot be closed.** Take two runs. In one, a client sends a plain request, gives up, has a later verdict, and a proxy then delivers the request and keeps the connection open. In the other, the client has the same verdict first and then sends the same request through that proxy, meaning it. Every node sees the same bytes at the same moments in both. The first run must change nothing, and the second must land, so any rule gets one of them wrong. The standard's writes are all plain, and its creates name no version. A `Date` header or a token's time of issue would be the client's clock, and clients use one token for many calls. Refusing an id that was lately deleted would fail the second run for clients that use an id again.
 
 Two kinds of plain write could be held for their close, and are not: an alarm or a report that may widen a hazard, since the wait would delay protection, and the cancellation of a flight that is on its plan, which would slow nearly every cancellation.
+
+## The holds that remain
+
+A write with neither a key nor a basis is held if it looks like a late try, to see whether its connection closes.
+
+| A write with neither that | Waits |
+|---|---|
+| Files an id whose `DELETE` lately found nothing, or removed a raw reservation or a subscription | 1 s |
+| Imports or lifts a set of geozones | 1 s |
+| Repeats such a `DELETE`, or a request that was lately refused. A plan or an activation that is refused again does not wait | 250 ms |
+| Declares a flight `activated` again, soon after an earlier recovery | 250 ms |
+| Closes an off-nominal flight with no `If-Match` | 250 ms |
+| Puts terms, changes an admission, restores a backup, or rotates a credential after an earlier rotation | 250 ms |
+| Replaces a subscription that was put in the last 10 s | 250 ms |
+| Issues an operator's first credential after a revocation of another, or comes within 10 s of that | 250 ms |

@@ -33,3 +33,24 @@ Calls did move away from a busy seat or a slow machine ([spreading](spreading.md
 A stream moves only for a gap of 30 points of load, since a garbage collection adds 25. A client that names one or two nodes keeps to them, since it may have chosen them on purpose.
 
 A generated certificate is pinned for its node alone, so a running client cannot trust an added node that has one. Siblings could pass their certificates on, or a provider could be given an authority of its own. Neither is built.
+
+## The clients' timings and queues
+
+Calls wait their turn in four lines, so a burst of one kind holds up no other. Python sends up to 32 calls of each line at once, and TypeScript 128.
+
+| Line | Calls |
+|---|---|
+| Emergencies | Plans above priority 0, declarations and restrictions |
+| Reports | Positions, and the opening of streams |
+| Changes | Changes with a token, cancellations and ends |
+| Others | New flights, queries and the rest |
+
+The Go client sends up to 1,024 calls at once to each node. Its next free connection goes to an emergency, then to a report, a cancellation or an end, and then to the rest. While a node refuses calls, the client keeps fewer ordinary ones in progress there, and its repeats give way to new calls.
+
+A client leaves a frozen node within a second, and avoids it for ten. Once a node has been quiet for 250 ms with a call waiting, the client asks for its `/healthz`. It leaves if that stays silent for 500 ms while another node answers, or for longer on a slow link. The Go client waits 150 and 110 ms instead, and comes back soon after the node answers. So name each node, and not one load balancer. A try that gets no answer from a live node ends after 6 s, unless it is an import of geozones. Its first 425 starts that time afresh, and so does each 64 KiB of its answer. If an import is cut while its node still answers, the longest such try counts as 6 s of the time for repeats.
+
+A Go client that names three nodes or more finds those that the provider adds, within about 20 s of the nodes' being busy. It must know its nodes by the charter's URLs, and trust the new one's certificate. So use your own certificates, since a generated one is pinned only by a new `pool.json`. Give the other clients the new URL yourself.
+
+Every 10 to 25 s, a Go client's stream asks how busy its node is. It moves from a seat that asks to be spared, or to a node whose load is 30 less, and misses nothing.
+
+A stream of your flights' news is guarded in the same way, for up to four small requests a second. A stream of an area leaves a frozen node after 12 s, and misses nothing.

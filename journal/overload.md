@@ -33,3 +33,11 @@ Letting only three quarters of the processors search and encode moves the queue 
 The turns remain, but the rules for refusing are now [those found for writes](write-overload.md#the-choice). With that test's flood made of queries, at 9,500 a second on one core, cancellations took 83 ms at the median and 371 ms at p99, in one run of 8 s.
 
 The lanes described here were replaced by [sharing between operators](admission.md).
+
+## The shares as they stand
+
+At one node, an operator gets at most 64 MiB of memory and 64 ordinary writes in progress for each processor. While the pool is slow, it gets fewer writes, but enough for 100 a second with each processor. If writes pile up in the log, each node also limits those of all its operators together, down to the rate that it carried before. So a burst waits at its own provider's nodes, where emergencies and other operators pass it. Its costly work gets a quarter of the processors. That means routes, lists of flights, timelines, history, bodies over 64 KiB, queries over 25 km², and all its requests while they average over 1 ms.
+
+Every body counts against that memory, and every answer until you have taken it, for which you have 20 s a MiB. A read whose answer does not fit gets 429. A write that has succeeded gets 504 then, and its repeat gives the answer. Streams count apart: they wait while your slow readers have 16 MiB of large events yet to take. Callers with no credential share a memory of their own, and the checks of tokens that a node has not seen get a quarter of its processors.
+
+A request waits up to 2 s for its turn, so a burst is not refused, and an urgent one waits until its deadline. Once an operator's queue has not emptied for a second, its new ordinary requests wait only 100 ms. From the first refusal that holds for earlier ones too, until none has been refused for a second, or its requests slow to a quarter of their pace.

@@ -54,3 +54,70 @@ This is read from the source of ArduPilot (6fb4ba5) and PX4 (bd62df5), with thei
 | 179 set home | Moves home, and the heights above it | The same | Both the old home and the new |
 | Autocontinue cleared | Ignored | Waits to be told to go on | Needs `duration_s` |
 | Cameras, gimbals, servos, relays, grippers, winches, fences, markers, and auxiliary functions (218) for such things | | | Nothing. A load that hangs from a winch must fit in the vertical margin |
+
+## What each command reserves
+
+A mission starts on the ground at its home. The table follows the source of ArduPilot (6fb4ba5) and PX4 (bd62df5) as of August 2026, with their default settings. Where [they differ](route-containment.md#what-each-autopilot-does), both are reserved unless `autopilot` says which. It has been checked against a simple model of each one's copters, aeroplanes and VTOLs, and not against real aircraft. Failsafes, fences, scripts, aborted landings and a pilot's inputs are not part of a route.
+
+| Command | Reserved |
+|---|---|
+| 16 waypoint | Every height between the leg's ends, the acceptance and pass radii, and any wait or circle. An aeroplane turns at 30° of bank |
+| 17, 18, 19, 31 loiter | The widest circle, with room to join it and up to one and a half more laps. ArduCopter leaves an 18 with no radius from wherever it has got to, so that takes a circle round the whole leg, at the old height and the new. A waypoint at the same place just before it keeps that small. It takes an altitude of 0 in a 31 as it stands. ArduPlane may never finish an 18 that is much tighter than it can turn, so a radius under three quarters of its turn at 45° of bank is refused: 38 m at 22 m/s |
+| 22 take off | For a copter, a column. For an aeroplane, a circle as wide as it flies while it climbs. A VTOL that takes off in mid-flight, with 22 or 84, also gets room to brake |
+| 84, 85, 3000 VTOL take-off, landing and transition | A column, and 20 s and room for each transition. A QuadPlane first circles an 85 whose first parameter is 1, which needs `loiter_radius_m`. That is refused if it has no position or follows a transition to hovering, since the aircraft then flies away. An aircraft that can only be an aeroplane is refused. See landings |
+| 21 land | A column with 20 s for the slow last part, or an aeroplane's approach down to the ground. See landings |
+| 20 return | The ways to home and to the nearest rally point. For an aeroplane or VTOL, also every landing sequence (189), and its circle until `duration_s`. A copter's mission goes on only if a take-off comes next |
+| After a last item in the air | The hover, circle or return that follows, until `duration_s` |
+| 82 spline | A leg as wide and tall as the curve |
+| 94 place a payload | A column down by the item's depth, or to the ground |
+| 93 delay; autocontinue cleared | The wait. One with no fixed length needs `duration_s` |
+| 178 change speed | The range of speeds that may result. By default PX4 holds a copter to 12 m/s and an aeroplane to between 10 and 20, and ArduPlane ignores an airspeed outside 9 to 22. A change of an aeroplane's throttle alone is refused |
+| 177, 601 jump | A counted loop is unrolled. An endless one, and all that follows it, is reserved until `duration_s`, so leave it at the end of a lap. A loop within a loop is refused. So is a jump to a tag or another command between two of ArduCopter's waypoints, unless the first has a hold time of 1 s, since the aircraft is reported to fly on past it |
+| A take-off after a landing | Heights and returns from the first home and from the stop, since arming moves home. The stop needs `duration_s` if the mission disarms (400), or if ArduPilot may fly it and no delay times it |
+| 179 set home | Both the old home and the new |
+| 42600 winch | A length that it lets out, until the waypoint after it is wound in. With its other actions, the load must fit in the vertical margin |
+| Cameras, gimbals, servos, relays, grippers, fences and markers | Nothing |
+
+Anything whose path the file does not fix is refused by name: other commands, such as arcs and changes of mode, an opened parachute, and structure scans, which are saved without their waypoints.
+
+### Transitions
+
+| Transition | Reserved |
+|---|---|
+| To hovering | A circle in which to brake at 2 m/s², and as much height as its speed is worth: 39 m at 25 m/s with the default tolerance, and never under 15 m. A QuadPlane hovers until it is told otherwise, also after another take-off |
+| To wings | A turn from any heading. PX4 first flies straight on for up to 15 s, also in an 84, so it gets a circle of 150 m, or more above 20 m/s |
+
+A transition to any other state is refused. So is one that ArduPilot would hold back for a condition (112, 114, 115).
+
+### Landings
+
+A landing holds the least sky if it has its own position, an altitude at the ground, and a long enough last leg. A `.waypoints` file may be for any aircraft, so give `aircraft`: otherwise a copter's landing "here" from 40 m also holds an aeroplane's glide, over 800 m each way.
+
+| If | Also reserved |
+|---|---|
+| An aeroplane or VTOL has an item with no position | The up to 4.1 s of flight by which it takes the waypoint before as reached early |
+| A VTOL's last leg is too short to brake in, at 2 m/s² | A circle as wide as it runs past, 15 m above it, and the time to come back |
+| An aeroplane cannot get down in its last legs at `descent_m_s`, or its landing's altitude is above the ground | A glide on any heading, of 20 m for each metre too high. A better glider needs a wider `margin_m` |
+| The ground may be over 3 m below where the aircraft expects it | The time to come down the difference at 0.5 m/s. A copter expects it level with home. A QuadPlane expects it at the item's altitude, or at its own if the item has neither position nor altitude |
+| ArduCopter was given a rate of climb or descent | Its own rates too, from the landing, payload drop or loiter to altitude on |
+
+## Why a volume lasts as long as it does
+
+A volume opens for the fastest flight that the route allows, and closes for the slowest. The margins come on top of both.
+
+| The slowest | The fastest |
+|---|---|
+| A copter halts at every waypoint, and at both ends of a climb, with ArduCopter's default acceleration. A halt costs up to 7 s at 10 m/s, so 100 waypoints can end eleven minutes later | It never halts, and slows down only once it is on a slower leg |
+| An aeroplane turns late and wide | It turns before the waypoint, and in thin air it flies faster than a commanded airspeed |
+| A commanded speed is held to the autopilot's default limits, or ignored if that is what it does | The limits have been raised |
+| Where it follows the ground, it climbs or descends in every 93 m by all that the ground may. That is the range of the tiles there, or else of `ground_elevation_m`, so tiles hold far less sky among hills | The ground is level |
+
+## Why other formats reserve what they do
+
+Mission Planner saves home's height in the unit that it shows, so in a `.waypoints` file that may be metres or feet. Both are reserved, which doubles the volumes, unless known ground rules out feet or you give `takeoff_elevation_m`. If both together need over 4,000 volumes, you are asked for that field. A row 0 that looks like an item to fly, such as a take-off, is refused unless `autopilot` is `ardupilot`.
+
+A list of waypoints, KML, GPX and GeoJSON are lines. A line is flown straight from its first point to its last. If it is above sea level or the ellipsoid and leaves out `takes_off` or `lands`, the column beneath that end is reserved too, down to the ground or else for 150 m, with the time to fly it at 1.5 m/s. So is the column beneath a last point away from the take-off that is level with it or lower, since that may be over a valley. `false` holds nothing there, and nor does an end from which the line rises straight up, or the start of a drone that is in the air. `takes_off: true` adds a climb straight up from the ground to its first point, and `lands: true` a descent from its last, with 20 s for the slow last part. Both need `climb_m_s`, and the ground from tiles or `ground_elevation_m`. If heights are above the take-off, its elevation serves for the first point. Points beside a line are taken as its labels, and a track's times are not used. A GeoJSON line and a mission's legs may be straight in longitude and latitude or follow the great circle, so both are reserved.
+
+A DJI or Litchi mission starts at `home`, and includes the way to its first waypoint. Each action that has no stated length is allowed 5 s, and a panorama 120 s. DJI does not publish its acceleration or the shape of its curves. So it is timed as ArduCopter is, and a curve holds both ArduCopter's splines and the centripetal Catmull-Rom spline that DJI Fly is reported to fly. A CSV does not say how Litchi turns, so every leg is such a curve. A return holds every height down to home's, since DJI's "optimal" return picks its own. A detour round an obstacle is not reserved, nor is the speed that Litchi keeps when it loses its signal.
+
+DJI Pilot 2 may make a KMZ's waylines again from its `template.kml`. So a KMZ is refused if the two differ in their waypoints, heights, speeds, curves, hovers, take-off or finish, or if the waylines stay over 500 m from a corner of the template's survey. An M350 is reported to curve through waypoints in spite of `useStraightLine`, so its curves are reserved too. DJI Fly is reported to slow a mission of over 12 m/s to 2.5 m/s, so such a mission is timed at both, unless its file names an M300, M350, M30, M3E, M3D or M4E.

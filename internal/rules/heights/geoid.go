@@ -25,6 +25,8 @@ const (
 
 // egm96 is the 15-minute grid of the Earth Gravitational Model 1996, by the US
 // National Geospatial-Intelligence Agency and NASA, which is in the public domain.
+// It was taken from PROJ's egm96_15.gtx. By GeographicLib's figures, interpolating
+// this grid differs from the full model by 4 cm on average, and by 1.2 m at worst.
 // It is a 16-bit grey image of 1,440 by 721 nodes, from 180° west and 90° north.
 // A value is the height of sea level plus 110 m, in decimetres.
 //

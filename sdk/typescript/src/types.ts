@@ -208,7 +208,7 @@ export interface components {
              * @enum {string}
              */
             status?: "airborne" | "ground" | "parked";
-            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. The default is 0. */
+            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. Rivals see it. The default is 0. */
             source?: number;
             above?: components["schemas"]["Above"];
             geoid_m?: components["schemas"]["Geoid"];
@@ -227,7 +227,7 @@ export interface components {
             track_deg?: number;
             /**
              * Format: double
-             * @description How far the drone may be from `point`.
+             * @description How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that.
              */
             accuracy_m?: number;
             /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
@@ -255,7 +255,7 @@ export interface components {
                 route: components["schemas"]["Route"];
             }))[];
             priority?: number;
-            /** @description If given, the only reservations that the filing may be cleared over. A dry run ignores it. */
+            /** @description If given, the only reservations that the filing may be cleared over. It cannot go with a delay or alternatives. A dry run ignores it. */
             may_outrank?: string[];
             /** @description Up to 64 KiB, nested up to 32 deep. It never leaves the provider. A change that leaves it out keeps the flight's, and `{}` erases them. */
             details?: {
@@ -288,7 +288,7 @@ export interface components {
              * @enum {string}
              */
             status?: "airborne" | "ground" | "parked";
-            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. The default is 0. */
+            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. Rivals see it. The default is 0. */
             source?: number;
             above?: components["schemas"]["Above"];
             geoid_m?: components["schemas"]["Geoid"];
@@ -307,7 +307,7 @@ export interface components {
             track_deg?: number;
             /**
              * Format: double
-             * @description How far the drone may be from `point`.
+             * @description How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that.
              */
             accuracy_m?: number;
             /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
@@ -340,7 +340,7 @@ export interface components {
              * @enum {string}
              */
             status?: "airborne" | "ground" | "parked";
-            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. The default is 0. */
+            /** @description A number that the sender picks for one device. Only a later report with the same source frees a place. Rivals see it. The default is 0. */
             source?: number;
             above?: components["schemas"]["Above"];
             geoid_m?: components["schemas"]["Geoid"];
@@ -359,7 +359,7 @@ export interface components {
             track_deg?: number;
             /**
              * Format: double
-             * @description How far the drone may be from `point`.
+             * @description How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that.
              */
             accuracy_m?: number;
             /** @description In a report to the flight's home, frees the volumes that are behind the drone. */
@@ -621,7 +621,7 @@ export interface components {
          * @description When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
          */
         Arrivals: {
-            /** @description Its place in the route, such as "waypoint 2" or "line 5". */
+            /** @description Its place in the route, such as "waypoint 2" or "line 5". These count from 1. */
             name: string;
             point: components["schemas"]["Point"];
             expected?: components["schemas"]["Time"];

@@ -81,7 +81,7 @@ class Arrival(BaseModel):
     earliest: datetime.datetime
     latest: datetime.datetime
     name: str
-    """Its place in the route, such as "waypoint 2" or "line 5"."""
+    """Its place in the route, such as "waypoint 2" or "line 5". These count from 1."""
 
     point: list[float]
     expected: datetime.datetime | None = None
@@ -431,7 +431,7 @@ class PassReport(BaseModel):
     time: datetime.datetime
     above: str | None = None
     accuracy_m: float | None = None
-    """How far the drone may be from `point`."""
+    """How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that."""
 
     geoid_m: float | None = None
     give_back: bool | None = None
@@ -441,7 +441,7 @@ class PassReport(BaseModel):
     ground_m: list[float] | None = None
     source: int | None = None
     """A number that the sender picks for one device. Only a later report with the same source
-    frees a place. The default is 0.
+    frees a place. Rivals see it. The default is 0.
     """
     speed_m_s: float | None = None
     """Speed over the ground."""
@@ -504,8 +504,9 @@ class Plan(BaseModel):
     """
     detour: DetourRequest | None = None
     may_outrank: list[str] | None = None
-    """If given, the only reservations that the filing may be cleared over. A dry run ignores it."""
-
+    """If given, the only reservations that the filing may be cleared over. It cannot go with a
+    delay or alternatives. A dry run ignores it.
+    """
     page: str | None = None
     """The same as the parameter."""
 
@@ -522,7 +523,7 @@ class Position(BaseModel):
     time: datetime.datetime
     above: str | None = None
     accuracy_m: float | None = None
-    """How far the drone may be from `point`."""
+    """How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that."""
 
     geoid_m: float | None = None
     give_back: bool | None = None
@@ -532,7 +533,7 @@ class Position(BaseModel):
     ground_m: list[float] | None = None
     source: int | None = None
     """A number that the sender picks for one device. Only a later report with the same source
-    frees a place. The default is 0.
+    frees a place. Rivals see it. The default is 0.
     """
     speed_m_s: float | None = None
     """Speed over the ground."""
@@ -567,7 +568,7 @@ class Report(BaseModel):
     time: datetime.datetime
     above: str | None = None
     accuracy_m: float | None = None
-    """How far the drone may be from `point`."""
+    """How far the drone may be from `point`. Over 15 m, the drone keeps all the sky within that."""
 
     geoid_m: float | None = None
     give_back: bool | None = None
@@ -577,7 +578,7 @@ class Report(BaseModel):
     ground_m: list[float] | None = None
     source: int | None = None
     """A number that the sender picks for one device. Only a later report with the same source
-    frees a place. The default is 0.
+    frees a place. Rivals see it. The default is 0.
     """
     speed_m_s: float | None = None
     """Speed over the ground."""
