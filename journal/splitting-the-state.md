@@ -14,7 +14,15 @@ No verdict, hash or format changed, and the recorded logs of every release repla
 | Rules for drones, as methods of `Entry`, `Sight` and `Places` | Nothing. Each is given the clock or the pool version, and cannot reach the sky | 25 |
 | `sheaves`, `solids`, `accounts`, the sets of zones, the seats and the charter's rules | Each its own data | 16 |
 
-That leaves 158.
+That left 158. Pads, shifts, instalments and signed reports then brought it to 181, so three more parts were taken out.
+
+| Part | It owns | It is lent | Methods that left |
+|---|---|---|---|
+| `hazards` | The list of each flight's hazards | A look-up of entries, with no way to write one | 12 |
+| `tickets` | The open tickets | The lock to hold while it changes them | 4 |
+| `deedBook` | Who holds each id | The accounts, and whether the log is from before deeds | 3 |
+
+Three more read only the accounts or one table, and went to those types. That leaves 159. Trails were considered too, but three of their six methods need the clock, the entries and the hazards at once, so the part would have been lent most of the state.
 
 The clock used to call back into the index, to redraw hazards and to list the open entries for history. Now `Clock.Hear` returns news, and the index acts on it. That was possible since no rule of time ever reads an entry.
 

@@ -183,7 +183,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, c *Sight) *Entry {
 	case newest.doubted: // A jump lifts no alarm.
 	case s.version() >= 5 && own.mayStrayAfter(newest.Dated):
 	case e.Places.anotherStrays(c.Device):
-	case e.recoversBy(newest.Dated, e.until, s.clock.SoonestPossible()) && !s.hasDeclaredVolumes(e.ID):
+	case e.recoversBy(newest.Dated, e.until, s.clock.SoonestPossible()) && !s.hazards.hasDeclaredVolumes(e.ID):
 		e = e.restated(&s.clock, Activated)
 	}
 	return s.follow(r, e, sh, byReport)
@@ -193,7 +193,7 @@ func (s *state) followReport(r row, e *Entry, sh *shape, c *Sight) *Entry {
 func (s *state) followLanding(r row, e *Entry, c *Sight) *Entry {
 	e.dropFalseJumps(r.entry, c)
 	if len(e.Places) == 0 && len(r.entry.Places) > 0 && !e.declared {
-		if drawn := s.indexHazard(e.ID); drawn.entry != nil {
+		if drawn := s.hazards.drawn(e.ID); drawn.entry != nil {
 			s.close(drawn, Ended)
 		}
 		if !e.sticks {
@@ -201,7 +201,7 @@ func (s *state) followLanding(r row, e *Entry, c *Sight) *Entry {
 		}
 	}
 	isDown := s.version() >= 5 && len(e.Places) == 0
-	if isDown && e.recoversOnGround(c.Dated) && !s.hasDeclaredVolumes(e.ID) {
+	if isDown && e.recoversOnGround(c.Dated) && !s.hazards.hasDeclaredVolumes(e.ID) {
 		e = e.restated(&s.clock, Activated)
 	}
 	hasLanded := len(e.Places.of(c.Device)) == 0 && r.entry.Places.of(c.Device).Believed() != nil
@@ -265,12 +265,12 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 	if e.State == Activated {
 		e.declared, e.sticks, e.declaredUntil, e.presumed = false, false, 0, nil
 		if e.Places.hasLost() {
-			s.withdraw(slices.DeleteFunc(slices.Clone(s.hazards[e.ID]), func(id ID) bool { return id == s.indexHazard(e.ID).id }))
+			s.withdraw(slices.DeleteFunc(slices.Clone(s.hazards.of(e.ID)), func(id ID) bool { return id == s.hazards.drawn(e.ID).id }))
 			s.drawHazard(e, false)
 		} else if !e.keepsWarning(old) {
-			s.withdraw(s.hazards[e.ID])
+			s.withdraw(s.hazards.of(e.ID))
 		}
-	} else if s.needsHazard(old, e, why) {
+	} else if s.hazards.needsDrawing(old, e, why) {
 		s.drawHazard(e, why.declares())
 	}
 	if e.State != old.State || why.declares() {
@@ -284,7 +284,7 @@ func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
 	} else if e.State != old.State && e.State != Activated {
 		e.nameAlarm(s.version(), s.seq, run)
 	}
-	e.Expires = s.expiryOf(e)
+	e.Expires = s.hazards.expiryOf(e)
 	if sh != nil || e.Restated != old.Restated || e.Expires != old.Expires {
 		s.write(r, e, sh)
 	} else {
@@ -328,18 +328,6 @@ func (e *Entry) hasStrayed() bool {
 	return newest.Course == offPlan || newest.Course == nearPlan && e.heard >= e.offSince+briefly
 }
 
-// needsHazard reports whether the index draws a hazard for a flight that is off nominal. Declared volumes
-// say where a drone with no place is, so it gets one only if it has one already, or once it is contingent.
-func (s *state) needsHazard(old, e *Entry, why cause) bool {
-	switch {
-	case e.Places.Newest() != nil, why == byWord:
-		return true
-	case !e.declared:
-		return false
-	}
-	return s.indexHazard(e.ID).entry != nil || why == byIndex && e.State != old.State
-}
-
 // inTheAir reports whether a flight's drone has a place, or has been declared to be off nominal.
 func (e *Entry) inTheAir() bool {
 	reported := e.Places.Newest() != nil || e.Seen != nil
@@ -364,24 +352,11 @@ func (s *state) leavePlaces(flight *Entry) {
 }
 
 func (s *state) givePlacesToHazard(e *Entry) {
-	if r := s.indexHazard(e.ID); r.entry != nil {
+	if r := s.hazards.drawn(e.ID); r.entry != nil {
 		hazard := *r.entry
 		hazard.Places = e.Places.unbooked()
 		s.swap(s.entries, r, &hazard, nil, s.cursor)
 	}
 }
 
-// placesLeft returns the run time until the last place of an entry, or of its hazards, lapses.
-func (s *state) placesLeft(e *Entry) int64 {
-	lapses := e.Places.lapse()
-	for _, id := range s.hazards[e.ID] {
-		lapses = max(lapses, s.row(id).entry.Places.lapse())
-	}
-	return lapses - s.clock.Run
-}
-
 func isDeclared(hazard *Entry) bool { return hazard.DeclaredVolumes() > 0 }
-
-func (s *state) hasDeclaredVolumes(flight ID) bool {
-	return slices.ContainsFunc(s.hazards[flight], func(id ID) bool { return isDeclared(s.row(id).entry) })
-}

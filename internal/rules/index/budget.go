@@ -167,7 +167,7 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 	if s.legacy.Load() {
 		return v.concludeLegacy(s)
 	}
-	t := s.ticketFor(party, v)
+	t := s.tickets.find(party, v)
 	if t == nil && where != outOfLine {
 		v.skip = s.knownBlocked(v)
 		if v.skip == 0 && v.s == s && v.catchUp() && !v.deep() {

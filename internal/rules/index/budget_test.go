@@ -105,7 +105,7 @@ func TestAFlightAmongAwkwardPlansIsClearedOutOfLine(t *testing.T) {
 	p.must(Done, "c", &Close{ID: late.ID, State: Cancelled})
 	p.must(Costly, "b", flight("other", pad(0, 8*hour)))
 	p.file("b", c)
-	require.Empty(t, p.state.Load().tickets)
+	require.Empty(t, p.state.Load().tickets.open)
 	require.NoError(t, p.Verify())
 }
 
@@ -119,10 +119,10 @@ func TestATicketServesOnlyItsOwnPlanAndLapses(t *testing.T) {
 	for i := range 3 * maxTickets {
 		p.must(Costly, "b", flight(i, pad(0, hour)).with(outOfLine))
 	}
-	require.Len(t, p.state.Load().tickets, maxTickets)
+	require.Len(t, p.state.Load().tickets.open, maxTickets)
 	p.see(Created, "c", flight("rival", pad(0, hour)))
 	p.tick(minute)
-	require.Empty(t, p.state.Load().tickets)
+	require.Empty(t, p.state.Load().tickets.open)
 }
 
 // A dishonest provider asks for no ticket and waits for no budget.
@@ -208,7 +208,7 @@ func TestReplicasAgreeOnCostlyShapes(t *testing.T) {
 			case n == 2:
 				send(party, &Activate{ID: idOf(name), Nonce: [16]byte{1}, OutOfLine: r.IntN(4) == 0})
 			case n == 3:
-				for _, ticket := range first.state.Load().tickets {
+				for _, ticket := range first.state.Load().tickets.open {
 					for _, party := range parties[:3] {
 						send(party, &Surveyed{ticket.number})
 					}

@@ -238,7 +238,7 @@ func (f *filing) concludeChoice(s *state) *Verdict {
 	}
 	f.pick(s, only)
 	if v, _ := f.weighUp(s, false); v.blocked() {
-		s.dropTicket(s.ticketFor(f.party, only.survey))
+		s.tickets.drop(s.tickets.find(f.party, only.survey))
 		return costly()
 	}
 	return nil

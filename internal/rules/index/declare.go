@@ -56,7 +56,7 @@ func (c *Stray) prepareVolumes(s *state, party string) func(*state, *Entry) *Ver
 		if v := c.checkVolumes(s, party, flight, near); v != nil {
 			return v
 		}
-		old, owner := s.hazardOf(c.ID, party), s.accounts[party]
+		old, owner := s.hazards.publishedBy(c.ID, party), s.accounts[party]
 		hazard := &Entry{
 			ID: old.id, Kind: Hazard, Source: flight.Source, State: max(c.State, flight.State), Owner: owner.id, Custodian: owner.id,
 			Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID, StateSince: s.clock.Present(), weight: w, edition: s.edition(),
@@ -148,16 +148,6 @@ func byPlan[T any](e *Entry, f func(*geo.Plan) T) func(*Entry) T {
 	return get
 }
 
-// hazardOf returns the hazard that party has published for a flight.
-func (s *state) hazardOf(flight ID, party string) row {
-	for _, id := range s.hazards[flight] {
-		if r := s.row(id); r.entry.Owner == party && r.entry.Drawing != ByIndex {
-			return r
-		}
-	}
-	return row{}
-}
-
 // unusedID derives an id that no entry has, so that nobody can stop a hazard by taking its id first.
 func (s *state) unusedID(seed Token) ID {
 	sum := sha256.Sum256(seed[:])
@@ -191,7 +181,7 @@ func (c *Recover) prepare(s *state, party string) step {
 			}
 			e.until, e.heard = end, s.clock.Run
 		}
-		if r.entry.State == Activated && len(s.hazards[c.ID]) == 0 {
+		if r.entry.State == Activated && len(s.hazards.of(c.ID)) == 0 {
 			return &Verdict{Outcome: Repeated}
 		}
 		return &Verdict{Outcome: Done, Entry: s.follow(r, e.nameDeclaration(s.version(), [16]byte{}, s.seq), nil, byWord)}

@@ -1,6 +1,9 @@
 package index
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"sync/atomic"
+)
 
 // Ids are pool-wide, so two rules keep a provider from taking a rival's.
 //
@@ -78,15 +81,26 @@ func (d *deeds) fields(k *codec) {
 	}
 }
 
+// deedBook knows whose an id is when no entry has it. It is the ordered step's alone.
+type deedBook struct {
+	holders  map[ID]*account
+	accounts accounts
+	// unused is set while a log from before deeds is replayed.
+	unused *atomic.Bool
+}
+
+// has reports whether any provider has the deed to an id.
+func (b *deedBook) has(id ID) bool { return b.holders[id] != nil }
+
 // isRivals reports whether an id that no entry has belongs to a provider other than party.
-func (s *state) isRivals(party string, id ID) bool {
-	if id.brand() == s.accounts[party].brand || s.legacy.Load() {
+func (b *deedBook) isRivals(party string, id ID) bool {
+	if id.brand() == b.accounts[party].brand || b.unused.Load() {
 		return false
 	}
-	if holder := s.deeded[id]; holder != nil {
+	if holder := b.holders[id]; holder != nil {
 		return holder.id != party
 	}
-	for _, a := range s.accounts {
+	for _, a := range b.accounts {
 		if a.brand == id.brand() {
 			return true
 		}
@@ -94,19 +108,19 @@ func (s *state) isRivals(party string, id ID) bool {
 	return false
 }
 
-// deed keeps for party an id that is nobody else's.
-func (s *state) deed(party string, id ID, queue deedQueue) {
-	a := s.accounts[party]
-	if id.brand() == a.brand || s.legacy.Load() || s.deeded[id] != nil {
+// keep keeps for party an id that is nobody else's.
+func (b *deedBook) keep(party string, id ID, queue deedQueue) {
+	a := b.accounts[party]
+	if id.brand() == a.brand || b.unused.Load() || b.holders[id] != nil {
 		return
 	}
 	d := &a.deeds[queue]
 	if len(d.ids) == maxDeeds {
-		delete(s.deeded, d.ids[0])
+		delete(b.holders, d.ids[0])
 		d.before, d.ids = chain(d.before, d.ids[0]), d.ids[1:]
 	}
 	d.after, d.ids = chain(d.after, id), append(d.ids, id)
-	s.deeded[id] = a
+	b.holders[id] = a
 }
 
 // KeepID gives party the deed to an id whose commit was refused before it came to
@@ -114,17 +128,17 @@ func (s *state) deed(party string, id ID, queue deedQueue) {
 func (x *Index) KeepID(party string, id ID) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
-	if s := x.state.Load(); s.row(id).entry == nil && !s.isRivals(party, id) {
-		s.deed(party, id, commonDeeds)
+	if s := x.state.Load(); s.row(id).entry == nil && !s.deeds.isRivals(party, id) {
+		s.deeds.keep(party, id, commonDeeds)
 	}
 }
 
-// loadDeeds derives who holds each id from the accounts of a snapshot.
-func (s *state) loadDeeds() {
-	for _, a := range s.accounts {
+// load derives who holds each id from the accounts of a snapshot.
+func (b *deedBook) load() {
+	for _, a := range b.accounts {
 		for _, queue := range a.deeds {
 			for _, id := range queue.ids {
-				s.deeded[id] = a
+				b.holders[id] = a
 			}
 		}
 	}

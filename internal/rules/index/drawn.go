@@ -35,7 +35,7 @@ const (
 // drawHazard gives a flight the hazard that its places and its state call for. Unless it is drawn anew, one that is
 // there stays while it is near enough in space and time, since each new token disturbs the neighbours.
 func (s *state) drawHazard(e *Entry, anew bool) {
-	present, drawn := s.clock.Present(), s.indexHazard(e.ID).entry
+	present, drawn := s.clock.Present(), s.hazards.drawn(e.ID).entry
 	left := max(e.Places.lapse(), e.declaredUntil) - s.clock.Run
 	if e.brief {
 		left = briefLife

@@ -59,7 +59,7 @@ func (s *state) recoverFormat3(r row) *Verdict {
 			return because(Deferred, "the plan is about to begin: try again in a moment")
 		}
 	}
-	if r.entry.State == Activated && len(s.hazards[e.ID]) == 0 {
+	if r.entry.State == Activated && len(s.hazards.of(e.ID)) == 0 {
 		return &Verdict{Outcome: Repeated}
 	}
 	return &Verdict{Outcome: Done, Entry: s.settle(r, e, nil, byWord)}
@@ -98,7 +98,7 @@ func (e *Entry) overdueFormat3() (from int64, place geo.Box) {
 // drawHazardFormat3 gives a flight the hazard that its sighting and its state call for. One that is there is moved only
 // once the drone has used a third to a half of its margin, since each new token disturbs the neighbours.
 func (s *state) drawHazardFormat3(e *Entry, why cause) {
-	present, drawn := s.clock.Present(), s.indexHazard(e.ID).entry
+	present, drawn := s.clock.Present(), s.hazards.drawn(e.ID).entry
 	var old geo.Volume
 	if drawn != nil {
 		old = drawn.Plan.Volume(0)

@@ -34,7 +34,7 @@ func (s *state) takeOverDrones() {
 			s.swap(s.entries, r, &e, nil, s.cursor)
 		} else {
 			e.declaredAt = e.StateSince // Its sighting may be older than what raised the alarm, which no earlier report may lift.
-			for _, id := range s.hazards[e.ID] {
+			for _, id := range s.hazards.of(e.ID) {
 				e.declaredAt = max(e.declaredAt, s.row(id).entry.StateSince)
 			}
 			s.settle(r, &e, nil, byIndex)
@@ -125,7 +125,7 @@ func (s *state) ringFormer(r row) {
 		}
 		e = *e.restated(&s.clock, Nonconforming)
 	}
-	e.Expires = s.expiryOf(&e)
+	e.Expires = s.hazards.expiryOf(&e)
 	s.write(r, &e, nil)
 }
 
@@ -154,7 +154,7 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 			return v
 		}
 		_, end := c.Plan.Span()
-		old, owner := s.hazardOf(c.ID, party), s.accounts[party]
+		old, owner := s.hazards.publishedBy(c.ID, party), s.accounts[party]
 		hazard := &Entry{
 			ID: old.id, Kind: Hazard, Source: r.entry.Source, State: max(c.State, r.entry.State), Owner: owner.id,
 			Custodian: owner.id, Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID,
@@ -171,7 +171,7 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 		}
 		s.write(old, hazard, sh)
 		if c.drawn && party == r.entry.Owner { // Its node knows better than the index where the drone is.
-			s.withdraw(s.standInHazards(c.ID))
+			s.withdraw(s.hazards.standIns(c.ID))
 		}
 		return &Verdict{Outcome: Done, Entry: s.restate(r, hazard.State)}
 	})
@@ -180,7 +180,7 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 // restate gives a flight a state, and the expiry that its hazards call for.
 func (s *state) restate(r row, to State) *Entry {
 	e := r.entry.restated(&s.clock, to)
-	e.Expires = s.expiryOf(e)
+	e.Expires = s.hazards.expiryOf(e)
 	if reflect.DeepEqual(e, r.entry) {
 		return r.entry
 	}
@@ -200,7 +200,7 @@ func (c *Recover) prepareFormer(party string) step {
 			return because(WrongState, "the plan is over, and the drone is still in the air: change the plan, or end the flight")
 		}
 		before := s.cursor
-		for _, id := range s.hazards[c.ID] {
+		for _, id := range s.hazards.of(c.ID) {
 			if hazard := s.row(id); party == r.entry.Owner || party == hazard.entry.Owner || hazard.entry.Drawing == ByIndex {
 				s.close(hazard, Ended)
 			}

@@ -77,7 +77,7 @@ func (c *formerGiveBack) prepare(s *state, party string) step {
 			e.GivenBack = true
 			return &Verdict{Outcome: Done, Entry: s.retime(r, &e, sh)}
 		}
-		e.Expires = s.expiryOf(&e)
+		e.Expires = s.hazards.expiryOf(&e)
 		s.write(r, &e, sh)
 		return &Verdict{Outcome: Done, Entry: &e}
 	})

@@ -278,7 +278,7 @@ func (s *state) publishHold(e *Entry) {
 	if len(e.Older) == 0 || len(volumes) == 0 {
 		return
 	}
-	if drawn := s.indexHazard(e.ID).entry; drawn != nil {
+	if drawn := s.hazards.drawn(e.ID).entry; drawn != nil {
 		volumes = append(drawn.Plan.Volumes(), volumes...)
 	}
 	if p, err := geo.NewPlan(volumes); err == nil {

@@ -26,7 +26,7 @@ func (s *state) mayMeetMisdated(self ID, p *geo.Plan) bool {
 		}
 		return false
 	}
-	for flight, ids := range s.hazards {
+	for flight, ids := range s.hazards.all() {
 		for _, id := range ids {
 			if flight != self && meets(s.row(id).entry.Plan) {
 				return true

@@ -194,7 +194,7 @@ func (c *format3Sight) prepare(_ *state, party string) step {
 		e.see(&seen)
 		if seen.Until == 0 {
 			e.alarmed = s.seq
-		} else if e.State == Nonconforming && !e.runsOut(s.clock.Present()) && seen.Dated >= e.declaredAt && !s.hasDeclaredVolumes(e.ID) {
+		} else if e.State == Nonconforming && !e.runsOut(s.clock.Present()) && seen.Dated >= e.declaredAt && !s.hazards.hasDeclaredVolumes(e.ID) {
 			e = *e.restated(&s.clock, Activated)
 		}
 		return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
@@ -296,7 +296,7 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {
 		return &Verdict{Outcome: Repeated}
 	}
-	if e.Expires = s.expiryOf(&e); e.Expires != r.entry.Expires {
+	if e.Expires = s.hazards.expiryOf(&e); e.Expires != r.entry.Expires {
 		s.write(r, &e, nil)
 	} else {
 		s.swap(s.entries, r, &e, nil, s.cursor)
@@ -364,8 +364,8 @@ func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 	}
 	declared := why == byWord || why == byVolumes
 	if e.State == Activated && !e.Overdue {
-		s.withdraw(s.hazards[e.ID])
-	} else if e.Seen != nil || why == byWord || why == byIndex && e.State != old.State || why == byVolumes && s.indexHazard(e.ID).entry != nil {
+		s.withdraw(s.hazards.of(e.ID))
+	} else if e.Seen != nil || why == byWord || why == byIndex && e.State != old.State || why == byVolumes && s.hazards.drawn(e.ID).entry != nil {
 		s.drawHazardFormat3(e, why)
 	}
 	if e.State != old.State || declared {
@@ -377,7 +377,7 @@ func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 	if declared {
 		e.Declared, e.DeclaredIn, e.declaredAt = e.Restated, s.seq, present
 	}
-	e.Expires = s.expiryOf(e)
+	e.Expires = s.hazards.expiryOf(e)
 	if sh != nil || e.Restated != old.Restated || e.Overdue != old.Overdue || e.Expires != old.Expires {
 		s.write(r, e, sh)
 	} else {

@@ -25,8 +25,8 @@ func (s *state) reachGate(to versions.Pool) bool {
 		return false
 	}
 	// A survey runs in the background, so each node's would meet the new prices at another point.
-	for _, t := range s.tickets {
-		s.dropTicket(t)
+	for _, t := range s.tickets.open {
+		s.tickets.drop(t)
 	}
 	s.clock.ReachGate(s.cursor)
 	return true

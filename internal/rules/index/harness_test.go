@@ -208,7 +208,7 @@ func (p pool) see(want Outcome, party string, c *Commit) *Verdict {
 
 // vouch sends Surveyed for every open ticket.
 func (p pool) vouch(parties ...string) {
-	for _, t := range p.state.Load().tickets {
+	for _, t := range p.state.Load().tickets.open {
 		for _, party := range parties {
 			p.send(party, &Surveyed{t.number})
 		}

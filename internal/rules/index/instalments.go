@@ -117,8 +117,8 @@ func (*Proceed) prepare(*state, string) step {
 }
 
 // nextToProceed returns the account with the earliest instalments, or nil.
-func (s *state) nextToProceed() (a *account) {
-	for _, other := range s.accounts {
+func (all accounts) nextToProceed() (a *account) {
+	for _, other := range all {
 		if other.instalments != nil && (a == nil || other.instalments.seq < a.instalments.seq) {
 			a = other
 		}
@@ -127,14 +127,14 @@ func (s *state) nextToProceed() (a *account) {
 }
 
 func (s *state) finishInstalments() {
-	for s.nextToProceed() != nil {
+	for s.accounts.nextToProceed() != nil {
 		s.proceed()
 	}
 }
 
 // proceed writes one instalment, and returns its size.
 func (s *state) proceed() (zones int64) {
-	a := s.nextToProceed()
+	a := s.accounts.nextToProceed()
 	if a == nil {
 		return 0
 	}
@@ -216,8 +216,8 @@ func (s *state) setInstalments(a *account, w *instalments) {
 }
 
 // keepsSheaf reports whether a staged zone is in a sheaf that its Switch has taken.
-func (s *state) keepsSheaf(zone *Entry) bool {
-	w := s.accounts[zone.Owner].instalments
+func (all accounts) keepsSheaf(zone *Entry) bool {
+	w := all[zone.Owner].instalments
 	return w != nil && endOfSheaf(zone.ID) == endOfSheaf(w.sheaf.place(zone.Owner, 0))
 }
 

@@ -24,7 +24,7 @@ func TestKnownIssueAShiftIsForgottenAfterTooManyOthers(t *testing.T) {
 	p.reload()
 	require.True(t, p.HasBegun(first))
 	for i := range maxDeeds {
-		p.state.Load().deed("a", idOf(i), shiftDeeds)
+		p.state.Load().deeds.keep("a", idOf(i), shiftDeeds)
 	}
 	known.Issue(t, p.HasBegun(first), "a shift is forgotten after %d others", maxDeeds)
 }

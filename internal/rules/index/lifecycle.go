@@ -153,7 +153,7 @@ func (c *Close) prepare(_ *state, party string) step {
 		if c.State == Ended && c.Source == FromFlight {
 			s.endTrail(party, c)
 		}
-		if c.State == Ended && c.Source == FromFlight && len(s.hazards[c.ID]) > 0 {
+		if c.State == Ended && c.Source == FromFlight && len(s.hazards.of(c.ID)) > 0 {
 			s.land(party, c)
 		}
 		return closing(s)

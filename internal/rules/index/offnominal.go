@@ -6,6 +6,7 @@ import (
 
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/pooltime"
 )
 
 // A standard intent that is off nominal sends its planned volumes and its
@@ -99,7 +100,7 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 			Kind: Hazard, Source: FromStandard, State: e.State, Undeclared: e.Undeclared, Plain: e.Plain, Owner: e.Owner, Custodian: e.Owner,
 			Token: newToken(e.Token, s.cursor), Plan: added, Flight: e.ID, StateSince: e.StateSince, Expires: lastTime, weight: weigh(added),
 		}
-		if over := afford(quotas, s.hazardOf(e.ID, f.party).entry, hazard); over != nil {
+		if over := afford(quotas, s.hazards.publishedBy(e.ID, f.party).entry, hazard); over != nil {
 			return over.about(old.entry)
 		}
 	}
@@ -129,32 +130,32 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 // are left out, but the drone has not been seen to leave them. So the sky that is kept for it stays until a version says where it is.
 func (s *state) outdatedBy(intent ID, next *shape) []ID {
 	old := s.row(intent).entry
-	if s.version() < 5 || old == nil || s.saysWhereDroneIs(old, next) {
-		return s.hazards[intent]
+	if s.version() < 5 || old == nil || s.hazards.saysWhereDroneIs(&s.clock, old, next) {
+		return s.hazards.of(intent)
 	}
 	if old.astray.isPending() && old.astray.ends <= s.clock.Present()+MaxForesight { // It may be over by the sender's clock.
 		s.overstayAstray(old)
 	}
-	s.keepAstray(old, s.droppedBy(old, next))
-	kept := s.indexHazard(old.ID).id
-	return slices.DeleteFunc(slices.Clone(s.hazards[old.ID]), func(id ID) bool { return id == kept })
+	s.keepAstray(old, s.hazards.droppedBy(&s.clock, old, next))
+	kept := s.hazards.drawn(old.ID).id
+	return slices.DeleteFunc(slices.Clone(s.hazards.of(old.ID)), func(id ID) bool { return id == kept })
 }
 
 // droppedBy returns, for overstayLife from now, the off-nominal volumes that are open and that an intent's next version lacks.
-func (s *state) droppedBy(old *Entry, next *shape) (dropped []geo.Volume) {
-	hazard := s.offNominalOf(old)
+func (h *hazards) droppedBy(t *pooltime.Clock, old *Entry, next *shape) (dropped []geo.Volume) {
+	hazard := h.offNominalOf(old)
 	if hazard == nil {
 		return nil
 	}
 	ends := hazard.Plan.Volumes() // A repeat may have lost its past, so only the end of each must be held.
 	for i, v := range ends {
-		ends[i].Start = max(v.Start, min(v.End-1, s.clock.Present()+MaxForesight))
+		ends[i].Start = max(v.Start, min(v.End-1, t.Present()+MaxForesight))
 	}
 	asked, _ := geo.NewPlan(ends)
-	held := holder(next.Plan, newShape(cmp.Or(asked, hazard.Plan)), s.clock.Now)
+	held := holder(next.Plan, newShape(cmp.Or(asked, hazard.Plan)), t.Now)
 	for i, v := range hazard.Plan.Volumes() {
-		if v.Start <= s.clock.Present()+ClockLead && !held(i) {
-			v.Start, v.End = s.clock.Now, s.clock.Present()+overstayLife
+		if v.Start <= t.Present()+ClockLead && !held(i) {
+			v.Start, v.End = t.Now, t.Present()+overstayLife
 			dropped = append(dropped, v)
 		}
 	}
@@ -162,18 +163,18 @@ func (s *state) droppedBy(old *Entry, next *shape) (dropped []geo.Volume) {
 }
 
 // offNominalOf returns the entry that has an intent's off-nominal volumes, or nil.
-func (s *state) offNominalOf(e *Entry) *Entry {
+func (h *hazards) offNominalOf(e *Entry) *Entry {
 	if e.Kind == Hazard {
 		return e
 	}
-	return s.hazardOf(e.ID, e.Owner).entry
+	return h.publishedBy(e.ID, e.Owner).entry
 }
 
 // saysWhereDroneIs reports whether an intent's next version has a volume that has begun, and is new.
 // One that lies within the old off-nominal sky is new too, unless it only repeats a volume or a part of the route.
-func (s *state) saysWhereDroneIs(old *Entry, next *shape) bool {
-	whole := s.whole(old)
-	held, onRoute := holder(whole, next, s.clock.Now), holder(old.Plan, next, s.clock.Now)
+func (h *hazards) saysWhereDroneIs(t *pooltime.Clock, old *Entry, next *shape) bool {
+	whole := h.whole(old)
+	held, onRoute := holder(whole, next, t.Now), holder(old.Plan, next, t.Now)
 	alike, budget := byBox(whole), keepBudget
 	repeats := func(i int) bool {
 		is, others := next.Plan.Extent(i), alike[next.Plan.Box(i)]
@@ -185,7 +186,7 @@ func (s *state) saysWhereDroneIs(old *Entry, next *shape) bool {
 	}
 	for i := range next.Plan.Len() {
 		switch {
-		case next.Plan.Extent(i).Start > s.clock.Present()+ClockLead, next.Plan.Extent(i).End <= s.clock.Now:
+		case next.Plan.Extent(i).Start > t.Present()+ClockLead, next.Plan.Extent(i).End <= t.Now:
 		case !held(i):
 			return true
 		case repeats(i), old.Kind == Reservation && onRoute(i):
@@ -301,7 +302,7 @@ func (f *filing) asksNoMore(s *state) bool {
 // nothing shows which volume is which. So each off-nominal volume is kept for overstayLife past its end.
 func (s *state) overstayAstray(e *Entry) {
 	var kept []geo.Volume
-	for _, v := range s.endingAstray(e) {
+	for _, v := range s.hazards.endingAstray(e) {
 		v.Start, v.End = v.End, max(v.End, s.clock.Present())+overstayLife
 		kept = append(kept, v)
 	}
@@ -314,7 +315,7 @@ func (s *state) keepAstray(e *Entry, kept []geo.Volume) {
 	if err != nil {
 		return
 	}
-	if drawn := s.indexHazard(e.ID).entry; drawn != nil { // What was kept of an earlier version stays.
+	if drawn := s.hazards.drawn(e.ID).entry; drawn != nil { // What was kept of an earlier version stays.
 		for _, v := range drawn.Plan.Volumes() {
 			kept = appendDuring(kept, v, s.clock.Now, v.End)
 		}
@@ -325,12 +326,12 @@ func (s *state) keepAstray(e *Entry, kept []geo.Volume) {
 }
 
 // endingAstray returns the off-nominal volumes that end before their intent, but for any that were over when it was written.
-func (s *state) endingAstray(e *Entry) []geo.Volume {
-	hazard := s.offNominalOf(e)
+func (h *hazards) endingAstray(e *Entry) []geo.Volume {
+	hazard := h.offNominalOf(e)
 	if hazard == nil || e.astray == nil || e.astray.ends == 0 {
 		return nil
 	}
-	_, last := s.whole(e).Span()
+	_, last := h.whole(e).Span()
 	return slices.DeleteFunc(hazard.Plan.Volumes(), func(v geo.Volume) bool { return v.End < e.astray.ends || v.End == last })
 }
 
@@ -338,7 +339,7 @@ func (s *state) endingAstray(e *Entry) []geo.Volume {
 // The standard gives a DSS no positions, so that is all that is known of its drone.
 func (s *state) overstay(e *Entry) {
 	var last []geo.Volume
-	whole := s.whole(e)
+	whole := s.hazards.whole(e)
 	for i := 0; i < whole.Len() && (!s.former.Load() || len(last) < formerOverstayVolumes); i++ {
 		if _, end := whole.Times(i); end == e.Expires {
 			v := whole.Volume(i)
@@ -350,7 +351,7 @@ func (s *state) overstay(e *Entry) {
 	if err != nil {
 		return
 	}
-	if drawn := s.indexHazard(e.ID).entry; drawn != nil && e.astray != nil { // What overstayAstray has kept stays.
+	if drawn := s.hazards.drawn(e.ID).entry; drawn != nil && e.astray != nil { // What overstayAstray has kept stays.
 		both, _ := geo.NewPlan(append(last, drawn.Plan.Volumes()...))
 		p = cmp.Or(both, p)
 	}
@@ -358,8 +359,8 @@ func (s *state) overstay(e *Entry) {
 }
 
 // whole joins an intent's plan and its off-nominal volumes. Outside the ordered step it needs mu.
-func (s *state) whole(e *Entry) *geo.Plan {
-	added := s.hazardOf(e.ID, e.Owner).entry
+func (h *hazards) whole(e *Entry) *geo.Plan {
+	added := h.publishedBy(e.ID, e.Owner).entry
 	if added == nil {
 		return e.Plan
 	}
@@ -376,6 +377,6 @@ func (x *Index) Whole(e *Entry) *Entry {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	whole := *e
-	whole.Plan = s.whole(e)
+	whole.Plan = s.hazards.whole(e)
 	return &whole
 }

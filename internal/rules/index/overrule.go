@@ -16,7 +16,7 @@ func (c *Overrule) prepare(s *state, party string) step {
 			return closing(s)
 		}
 		held, err := geo.NewPlan(s.stillHeld(e))
-		if drawn := s.indexHazard(e.ID).entry; drawn != nil && !e.Overdue && !s.before4.Load() { // See coverIntent.
+		if drawn := s.hazards.drawn(e.ID).entry; drawn != nil && !e.Overdue && !s.before4.Load() { // See coverIntent.
 			if both, tooMany := geo.NewPlan(append(s.stillHeld(e), drawn.Plan.Volumes()...)); tooMany == nil || s.version() < 5 {
 				held, err = both, tooMany
 			}
@@ -41,7 +41,7 @@ func (s *state) orphanID(e *Entry) ID {
 
 // stillHeld returns what an intent would hold in the next HazardLife if no more were heard of it, with its overstay.
 func (s *state) stillHeld(e *Entry) (held []geo.Volume) {
-	whole := s.whole(e)
+	whole := s.hazards.whole(e)
 	_, last := whole.Span()
 	for i, v := range whole.Volumes() {
 		if v.End == last {

@@ -66,7 +66,7 @@ func (c *Stray) checkReach(s *state, flight *Entry) *Verdict {
 		start, _ := c.Plan.Times(i)
 		reachM := ReachM(max(start, s.clock.Present()) - since)
 		published := func(id ID) bool { return hasVolume(s.row(id).entry.Plan, c.Plan, i) }
-		if !box.Grown(reachM).Holds(c.Plan.Box(i)) && !slices.ContainsFunc(s.hazards[flight.ID], published) {
+		if !box.Grown(reachM).Holds(c.Plan.Box(i)) && !slices.ContainsFunc(s.hazards.of(flight.ID), published) {
 			return because(Invalid, "volumes: number %d must lie within %.0f m of the drone, which is all that it could reach by then", i, reachM)
 		}
 	}

@@ -59,7 +59,7 @@ func (x *Index) Hazards(flight ID) []*Entry {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var hazards []*Entry
-	for _, id := range s.hazards[flight] {
+	for _, id := range s.hazards.of(flight) {
 		hazards = append(hazards, s.row(id).entry)
 	}
 	return hazards

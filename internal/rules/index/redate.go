@@ -18,7 +18,7 @@ func (s *state) redate(now int64) {
 	}
 	s.rearmIntents() // It would take back what coverIntent publishes, so it comes first.
 	latest := now + ClockLead + ReportLead
-	for _, id := range s.idsOf(func(e *Entry) bool { return e.isDatedAfter(now) || e.isFlight() && e.Places.misdated(latest) }) {
+	for _, id := range s.entries.idsOf(func(e *Entry) bool { return e.isDatedAfter(now) || e.isFlight() && e.Places.misdated(latest) }) {
 		r := s.row(id)
 		if r.entry.Source == FromStandard {
 			s.coverIntent(r.entry, now)
@@ -59,7 +59,7 @@ func (s *state) coverFalsePlans(now, leaptTo int64) {
 		}
 		return now < begins && begins <= leaptTo+HazardLife
 	}
-	for _, id := range s.idsOf(mayHaveLeft) {
+	for _, id := range s.entries.idsOf(mayHaveLeft) {
 		r := s.row(id)
 		var volumes []geo.Volume
 		for _, v := range r.entry.Plan.Volumes() {
@@ -81,7 +81,7 @@ func (s *state) coverFalsePlans(now, leaptTo int64) {
 // with a hazard of the index's own, since only the intent's manager may give it a new version.
 func (s *state) coverIntent(e *Entry, now int64) {
 	var volumes []geo.Volume
-	for _, v := range s.whole(e).Volumes() {
+	for _, v := range s.hazards.whole(e).Volumes() {
 		v.Start, v.End = min(now, s.clock.SoonestPossible()), min(v.End, now+HazardLife)
 		volumes = appendDuring(volumes, v, v.Start, v.End)
 	}
@@ -93,10 +93,10 @@ func (s *state) coverIntent(e *Entry, now int64) {
 // redrawAfterLeap is for the moment after pool time or the present has leapt, either way. It comes before anything expires.
 func (s *state) redrawAfterLeap() {
 	s.rearmIntents()
-	for _, id := range s.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || e.isMisdated(&s.clock)) }) {
+	for _, id := range s.entries.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || e.isMisdated(&s.clock)) }) {
 		s.retimeHazard(s.row(id))
 	}
-	for _, id := range s.idsOf(func(e *Entry) bool { return e.isFlight() && e.State.Flying() && e.State != Activated }) {
+	for _, id := range s.entries.idsOf(func(e *Entry) bool { return e.isFlight() && e.State.Flying() && e.State != Activated }) {
 		r := s.row(id)
 		s.follow(r, new(*r.entry), nil, byIndex)
 	}
@@ -115,16 +115,6 @@ func (e *Entry) isMisdated(t *pooltime.Clock) bool {
 	return e.Expires > t.Present()+HazardLife+ClockLead // No true declaration lasts so long.
 }
 
-func (s *state) idsOf(wanted func(*Entry) bool) (ids []ID) {
-	s.entries.Scan(func(r row) bool {
-		if wanted(r.entry) {
-			ids = append(ids, r.id)
-		}
-		return true
-	})
-	return ids
-}
-
 // rearmIntents takes back the hazard of each standard intent that only a false present made overdue, so that its alarm rings when it truly ends.
 func (s *state) rearmIntents() {
 	early := func(e *Entry) bool {
@@ -134,16 +124,16 @@ func (s *state) rearmIntents() {
 		if e.Source != FromStandard || !e.Overdue {
 			return false
 		}
-		_, end := s.whole(e).Span()
+		_, end := s.hazards.whole(e).Span()
 		return end > s.clock.Present()+MaxForesight+ClockLead
 	}
-	for _, id := range s.idsOf(early) {
-		if drawn := s.indexHazard(id); drawn.entry != nil {
+	for _, id := range s.entries.idsOf(early) {
+		if drawn := s.hazards.drawn(id); drawn.entry != nil {
 			s.close(drawn, Ended)
 		}
 		r := s.row(id)
 		e := *r.entry
-		e.Overdue, e.Expires, e.astray = false, s.expiryOf(&e), e.astray.marked(false)
+		e.Overdue, e.Expires, e.astray = false, s.hazards.expiryOf(&e), e.astray.marked(false)
 		s.write(r, &e, nil)
 	}
 }

@@ -71,7 +71,7 @@ func TestAHazardThatWasDeclaredInALeapComesBackWithTheTime(t *testing.T) {
 	require.False(t, s.hasDeclared(f), "it must not last until the false date")
 }
 
-func (p pool) hasDeclared(f *Entry) bool { return p.state.Load().hasDeclaredVolumes(f.ID) }
+func (p pool) hasDeclared(f *Entry) bool { return p.state.Load().hazards.hasDeclaredVolumes(f.ID) }
 
 // intend puts a standard intent of a's in a state.
 func (p pool) intend(state State, volumes ...geo.Volume) *Entry {

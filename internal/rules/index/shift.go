@@ -225,14 +225,14 @@ func (x *Index) HasBegun(c *Shift) bool {
 	trace := c.trace()
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
-	return x.state.Load().deeded[trace] != nil
+	return x.state.Load().deeds.has(trace)
 }
 
 func (t *shifting) apply(s *state) *Verdict {
 	if !s.fence.clear(scoped(t.party, t.ID), t.Turn) {
 		return because(Superseded, "a later try of this shift has begun")
 	}
-	s.deed(t.party, t.trace(), shiftDeeds)
+	s.deeds.keep(t.party, t.trace(), shiftDeeds)
 	verdicts := t.admit(s)
 	if t.By != 0 {
 		t.judge(s, verdicts)

@@ -66,7 +66,7 @@ func (s *state) knownBlocked(v *survey) int64 {
 		return 0
 	}
 	pad, ok := v.pad()
-	if !ok || s.row(v.self).entry != nil || len(s.hazards[v.self]) > 0 {
+	if !ok || s.row(v.self).entry != nil || len(s.hazards.of(v.self)) > 0 {
 		return 0
 	}
 	for _, known := range s.solids {

@@ -56,7 +56,7 @@ func (c *StandIn) prepare(s *state, party string) step {
 		}
 		owner := s.accounts[party]
 		flight := &Entry{ID: c.Key.flightAt(owner), Source: FromFlight, State: Contingent, Owner: owner.id, Token: Token(c.Key[:])}
-		if old := s.indexHazard(flight.ID).entry; old != nil {
+		if old := s.hazards.drawn(flight.ID).entry; old != nil {
 			if holdsAll(old.Plan, next, s.clock.Now) { // A new token would disturb the neighbours.
 				return &Verdict{Outcome: Repeated, Entry: old}
 			}
@@ -69,7 +69,7 @@ func (c *StandIn) prepare(s *state, party string) step {
 		} else {
 			s.publishHazard(flight, next)
 		}
-		return &Verdict{Outcome: Done, Entry: s.indexHazard(flight.ID).entry}
+		return &Verdict{Outcome: Done, Entry: s.hazards.drawn(flight.ID).entry}
 	}
 }
 
@@ -117,7 +117,7 @@ func (x *Index) StandIns(key StandInKey) []*Entry {
 
 func (key StandInKey) standIns(s *state) (all []*Entry) {
 	for _, a := range s.accounts {
-		if hazard := s.indexHazard(key.flightAt(a)).entry; hazard != nil {
+		if hazard := s.hazards.drawn(key.flightAt(a)).entry; hazard != nil {
 			all = append(all, hazard)
 		}
 	}
@@ -139,7 +139,7 @@ func (*Relieve) fields(k *codec) { k.fail(errEncoding) }
 func (c *Relieve) prepare(*state, string) step {
 	return func(s *state) *Verdict {
 		if e := s.row(c.Intent).entry; e != nil && e.State >= Nonconforming {
-			hazard := s.offNominalOf(e)
+			hazard := s.hazards.offNominalOf(e)
 			if hazard == nil {
 				return &Verdict{Outcome: Repeated}
 			}

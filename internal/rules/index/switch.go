@@ -266,7 +266,7 @@ func (e *edit) examine(step *zoneStep) *Verdict {
 	step.old = e.s.row(step.ID)
 	was := step.old.entry
 	switch {
-	case was == nil && zone != nil && e.s.isRivals(e.account.id, step.ID):
+	case was == nil && zone != nil && e.s.deeds.isRivals(e.account.id, step.ID):
 		return notYours()
 	case was != nil && (was.Source != FromRaw || was.Authority != e.Authority): // Only a restriction has an authority.
 		return notYours()

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -79,11 +80,17 @@ func (t *ticket) fields(k *codec) {
 	}
 }
 
-func (s *state) ticketFields(k *codec) {
+// tickets are those that are open. Only the ordered step changes them, and it holds writing to do so.
+type tickets struct {
+	open    []*ticket // oldest first
+	writing sync.Locker
+}
+
+func (ts *tickets) fields(k *codec) {
 	if k.legacy {
 		return
 	}
-	list(k, &s.tickets, maxAccounts, func(t **ticket) {
+	list(k, &ts.open, maxAccounts, func(t **ticket) {
 		if k.reading {
 			*t = new(ticket)
 		}
@@ -91,20 +98,26 @@ func (s *state) ticketFields(k *codec) {
 	})
 }
 
+func (ts *tickets) add(t *ticket) {
+	ts.writing.Lock()
+	defer ts.writing.Unlock()
+	ts.open = append(ts.open, t)
+}
+
 func (v *survey) terms(w weight) ticketTerms {
 	return ticketTerms{v.self, v.purpose, v.rivalry.priority, v.rivalry.plain, w.digest}
 }
 
-// ticketFor returns party's ticket for the survey, if any. One for another plan with its id is dropped.
-func (s *state) ticketFor(party string, v *survey) *ticket {
-	for _, t := range s.tickets {
+// find returns party's ticket for the survey, if any. One for another plan with its id is dropped.
+func (ts *tickets) find(party string, v *survey) *ticket {
+	for _, t := range ts.open {
 		if t.id != v.self || t.party != party {
 			continue
 		}
 		if t.plan.Len() == v.asked.Len() && t.ticketTerms == v.terms(weigh(v.asked.Shift(v.from))) {
 			return t
 		}
-		s.dropTicket(t)
+		ts.drop(t)
 		break
 	}
 	return nil
@@ -116,7 +129,7 @@ func (s *state) openTicket(party string, v *survey) {
 	sh := v.firstShape()
 	w := weigh(sh.Plan)
 	count, bytes := 1, w.bytes
-	for _, t := range s.tickets {
+	for _, t := range s.tickets.open {
 		if t.party == party && !t.ready(s.rules.Load()) {
 			count, bytes = count+1, bytes+t.bytes
 		}
@@ -124,11 +137,11 @@ func (s *state) openTicket(party string, v *survey) {
 	if count > maxTickets || bytes > maxTicketBytes {
 		return
 	}
-	for _, t := range slices.Backward(s.tickets) {
+	for _, t := range slices.Backward(s.tickets.open) {
 		if t.party == party && t.ready(s.rules.Load()) {
 			count, bytes = count+1, bytes+t.bytes
 			if count > maxTickets || bytes > maxTicketBytes {
-				s.dropTicket(t)
+				s.tickets.drop(t)
 			}
 		}
 	}
@@ -136,9 +149,7 @@ func (s *state) openTicket(party string, v *survey) {
 		number: s.seq, party: s.accounts[party].id, ticketTerms: v.terms(w), plan: sh.Plan, bytes: w.bytes,
 		expires: s.clock.Run + ticketLife, free: baseWork,
 	}
-	s.mu.Lock()
-	s.tickets = append(s.tickets, t)
-	s.mu.Unlock()
+	s.tickets.add(t)
 	t.start(s, sh)
 }
 
@@ -167,31 +178,31 @@ func (t *ticket) start(s *state, sh *shape) {
 	}()
 }
 
-// dropTicket makes a new list, since its caller may be ranging over the old one.
-func (s *state) dropTicket(t *ticket) {
+// drop makes a new list, since its caller may be ranging over the old one.
+func (ts *tickets) drop(t *ticket) {
 	t.cancel()
-	rest := slices.DeleteFunc(slices.Clone(s.tickets), func(other *ticket) bool { return other == t })
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.tickets = rest
+	rest := slices.DeleteFunc(slices.Clone(ts.open), func(other *ticket) bool { return other == t })
+	ts.writing.Lock()
+	defer ts.writing.Unlock()
+	ts.open = rest
 }
 
-func (s *state) lapseTickets() {
-	for _, t := range s.tickets {
-		if t.expires <= s.clock.Run {
-			s.dropTicket(t)
+func (ts *tickets) lapse(run int64) {
+	for _, t := range ts.open {
+		if t.expires <= run {
+			ts.drop(t)
 		}
 	}
 }
 
 // tellTickets takes in a change of old to e. A plan that has entered the sky comes as a.
 func (s *state) tellTickets(old, e *Entry, a arrival) {
-	for _, t := range s.tickets {
+	for _, t := range s.tickets.open {
 		switch {
 		case old != nil && old.ID == t.id && (e == nil || a.slot != nil || e.State != old.State), old == nil && e != nil && e.ID == t.id:
-			s.dropTicket(t)
+			s.tickets.drop(t)
 		case a.slot != nil && t.since.concerns(e) && !t.meet(s, a):
-			s.dropTicket(t) // Its command takes another, whose survey covers that plan.
+			s.tickets.drop(t) // Its command takes another, whose survey covers that plan.
 		}
 	}
 }
@@ -223,10 +234,10 @@ func (t *ticket) redeem(s *state, v *survey) *Verdict {
 	s.accounts[t.party].draw(s.clock.Run, int64(redeemWork*len(v.hits)))
 	switch {
 	case len(v.hits) > maxOverlaps:
-		s.dropTicket(t)
+		s.tickets.drop(t)
 		return tooManyOverlaps()
 	case v.window > v.from && v.blocked(v.hits) && (v.rivalry.former || v.blocked(v.unkept())):
-		s.dropTicket(t)
+		s.tickets.drop(t)
 		return costly() // Its node must look for a later delay.
 	}
 	return nil
@@ -251,13 +262,13 @@ func (c *Surveyed) fields(k *codec) { number(k, &c.Ticket) }
 
 func (c *Surveyed) prepare(_ *state, party string) step {
 	return func(s *state) *Verdict {
-		at := slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.number == c.Ticket })
-		if at < 0 || slices.Contains(s.tickets[at].surveyed, party) {
+		at := slices.IndexFunc(s.tickets.open, func(t *ticket) bool { return t.number == c.Ticket })
+		if at < 0 || slices.Contains(s.tickets.open[at].surveyed, party) {
 			return &Verdict{Outcome: Repeated}
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.tickets[at].surveyed = append(s.tickets[at].surveyed, party)
+		s.tickets.open[at].surveyed = append(s.tickets.open[at].surveyed, party)
 		return &Verdict{Outcome: Done}
 	}
 }
@@ -271,8 +282,8 @@ func (x *Index) AwaitTicket(ctx context.Context, party string, id ID) bool {
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		s := x.state.Load()
 		s.mu.RLock()
-		at := slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.id == id && t.party == party })
-		ready := at >= 0 && s.tickets[at].ready(s.rules.Load())
+		at := slices.IndexFunc(s.tickets.open, func(t *ticket) bool { return t.id == id && t.party == party })
+		ready := at >= 0 && s.tickets.open[at].ready(s.rules.Load())
 		s.mu.RUnlock()
 		if at < 0 || ready {
 			return ready

@@ -11,7 +11,7 @@ func TestATicketLapsesBeforeItsSearchCouldStallANodeForLong(t *testing.T) {
 	p := newPool(t)
 	c := flight("f", pad(0, hour)).with(func(c *Commit) { c.OutOfLine = true })
 	p.must(Costly, "b", c)
-	slow := p.state.Load().tickets[0].number
+	slow := p.state.Load().tickets.open[0].number
 	p.tick(6 * second)
 	for _, party := range parties {
 		require.Equal(t, Repeated, p.send(party, &Surveyed{slow}).Outcome)

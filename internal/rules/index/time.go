@@ -40,7 +40,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		}
 		s.clock.EndRound()
 		s.fence.age(s.seq, s.clock.Run)
-		s.lapseTickets()
+		s.tickets.lapse(s.clock.Run)
 		s.lapseClaims()
 		s.expire()
 		s.proceed()

@@ -124,7 +124,7 @@ func (s *state) trailOf(flight ID) *Entry {
 		return nil
 	}
 	e := *r.entry
-	if drawn := s.indexHazard(flight).entry; drawn != nil {
+	if drawn := s.hazards.drawn(flight).entry; drawn != nil {
 		e.Places = drawn.Places
 	}
 	return &e
@@ -203,7 +203,7 @@ func (c *Sight) followTrail(s *state, party string, proved PassKey, old *Entry) 
 	}
 	if len(e.Places) > 0 {
 		s.drawHazard(e, false)
-	} else if drawn := s.indexHazard(e.ID); drawn.entry != nil && !e.declared {
+	} else if drawn := s.hazards.drawn(e.ID); drawn.entry != nil && !e.declared {
 		s.close(drawn, Ended)
 	}
 	s.givePlacesToHazard(e)
