@@ -141,3 +141,7 @@ So the work on scale changed nothing that these runs can show at the peak, and t
 ## How much of a nation is carried, and what does its leader do?
 
 Both runs of a nation began beyond the pool's ceiling, so they show a collapse and not its first cause. The same 62 machines must step up from half a nation, with a trace of the leader at each step. Forty-five nodes that each apply every write do not fit on fewer.
+
+## What do 30 nodes carry, and does a lagging leader hold up the peak too?
+
+Fifteen nodes are short of processors at scale 10. Thirty have never been run with this round's nodes, and they leave the one log as the limit. They need 30 machines and ten generators. The same machines can run 15 nodes, for the ratio, and say how much the leader's own lag costs everyone else.
