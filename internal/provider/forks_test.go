@@ -113,13 +113,13 @@ func lateChangeFromAnUndoneBranch(t *testing.T, after time.Duration) (err error)
 		w.file(a, operator, "f", w.request(0.01))
 		w.Weaken()
 		w.wait(5 * time.Second)
-		basis := attempts.Newest(t.Context(), a.Index, a.IndexLog)
+		basis := attempts.Newest(w.Context(), a.Index, a.IndexLog)
 		w.Undo()
 		w.file(a, operator, "f", &provider.Request{Plan: w.request(0.02).Plan, IfMatch: "*"})
 		w.wait(after)
 		var origin attempts.Origin
 		origin.State(basis, a.Index, a.IndexLog)
-		_, _, err = a.File(attempts.WithOrigin(t.Context(), origin), operator, "f", &provider.Request{Plan: w.request(0.03).Plan, IfMatch: "*"})
+		_, _, err = a.File(attempts.WithOrigin(w.Context(), origin), operator, "f", &provider.Request{Plan: w.request(0.03).Plan, IfMatch: "*"})
 		if err != nil {
 			w.fails(425, err)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/reports"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -104,6 +105,26 @@ func TestTheRoundsThatAClearanceWaitsFor(t *testing.T) {
 					return errorOf(r.CountIntent(w.ctx(), "uss", index.ID{2}, index.Accepted, 0, w.plan(0, time.Hour, 0.07)))
 				})
 			}
+		})
+	}
+}
+
+func TestAFilingWithASiblingsBasisWaitsOnlyUntilItsNodeIsAsFar(t *testing.T) {
+	for _, c := range []struct{ lag, wait time.Duration }{
+		{800 * time.Microsecond, time.Millisecond},
+		{time.Second, poolRead}, // The read round brings the node up to date.
+	} {
+		inPool(t, twoNodes, func(w world) {
+			r, ahead := w.rounds("alpha-2"), w.Node("alpha-1")
+			r.IndexLog.Lag(true)
+			w.file(ahead, operator, "earlier", w.request(0.01))
+			var origin attempts.Origin
+			origin.State(attempts.Newest(w.ctx(), ahead.Index, ahead.IndexLog), r.Index, r.IndexLog)
+			require.Greater(w, origin.Basis, r.Index.Seq())
+			defer time.AfterFunc(c.lag, func() { r.IndexLog.Lag(false) }).Stop()
+			w.takes(c.wait+bookWrite+poolWrite, fmt.Sprint("at a node that lags by ", c.lag), func() error {
+				return errorOf2(r.File(attempts.WithOrigin(w.ctx(), origin), operator, "f", w.request(0.02)))
+			})
 		})
 	}
 }

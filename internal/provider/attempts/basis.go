@@ -5,6 +5,7 @@ package attempts
 
 import (
 	"context"
+	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
@@ -72,7 +73,7 @@ func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
 		return nil
 	}
 	if o.Basis > p.Index.Seq() {
-		if err := admission.Await(ctx, admission.Pool, p.Log.Barrier); err != nil {
+		if err := p.awaitSeq(ctx, o.Basis); err != nil {
 			return err
 		}
 	}
@@ -84,6 +85,27 @@ func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
 	}
 	if o.named.Seq() != 0 && !o.onBranch {
 		return ErrNeedsBasis
+	}
+	return nil
+}
+
+// awaitSeq returns once the index has reached a position, or a read round has shown that the log has not.
+//
+// A client often states what it has just heard from a sibling that is a moment ahead of this node. The entry is then
+// on its way, and comes long before a round would end. The request goes on as one that had arrived a moment later.
+func (p *Proposer) awaitSeq(ctx context.Context, seq uint64) error {
+	const leastPause = 500 * time.Microsecond
+	began, round := time.Now(), p.Log.JoinRound()
+	defer admission.Of(ctx).Count(admission.Pool, began)
+	for p.Index.Seq() < seq {
+		// A node that is far behind has many such requests, so each looks less often the longer it has waited.
+		pause, cancel := context.WithTimeout(ctx, max(leastPause, time.Since(began)/4))
+		err := round.Wait(pause)
+		onlyPaused := err != nil && pause.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !onlyPaused {
+			return err
+		}
 	}
 	return nil
 }
