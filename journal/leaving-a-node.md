@@ -17,7 +17,9 @@ The client asks after 150 ms and leaves 110 ms later, with no jitter. It still l
 
 One test had to change. It had a node whose first answer of any kind came after 440 ms, and demanded that the client stay. No client can both do that and meet the target, so the answer now comes after 200 ms.
 
-The Python and TypeScript clients keep the longer times. They cut a probe off once it is not needed, so shorter ones would have them open new connections several times a second on a slow link.
+The Python and TypeScript clients at first kept the longer times. They cut a probe off once it was not needed, so shorter times would have had them open new connections several times a second on a slow link. They now have the Go client's times. Each keeps one probe open for a node, which all who ask share, and which runs until it is answered or for 6 s. That needs no grace period, and a frozen sibling collects no more than one connection.
+
+On simulated time, with a round trip of 30 ms and freezes at about 30 moments, three calls in a row now end within 0.5 s of the freeze. The tests had allowed 1 s. Neither package was timed against real nodes. The price is that a TypeScript program which has just left a frozen node may take up to 6 s longer to exit, since its probe is still open.
 
 ## An added node
 

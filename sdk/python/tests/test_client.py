@@ -119,21 +119,43 @@ class Timing(unittest.TestCase):
             with self.assertRaises(ApiError):
                 simulate(call(from_node(425, basis), from_node(status, basis, json=problem)))
 
-    def test_a_frozen_node_is_left_within_a_second(self) -> None:
+    def test_a_frozen_node_is_left_within_half_a_second(self) -> None:
         async def calls(at: float) -> None:
             async with Freezing(at, 0.03, 4).client as sky:
                 for _ in range(3):  # Later calls keep away from it.
                     await sky.request("POST", "/v1/flights/f/end")
-                self.assertLess(now() - at, 1)
+                self.assertLess(now() - at, 0.5)
 
         async def stream(at: float) -> None:
             async with Freezing(at, 0.03, 0).client as sky, aclosing(sky.watch_flights()) as news:
                 await anext(news)
-                self.assertLess(now() - at, 1)
+                self.assertLess(now() - at, 0.5)
 
         for step in range(30):
             simulate(calls(0.07 * step))
             simulate(stream(0.07 * step))
+
+    def test_a_node_that_only_stalled_is_called_again(self) -> None:
+        stalled, called = "", []
+
+        async def answer(request: httpx.Request) -> httpx.Response:
+            nonlocal stalled
+            stalled = stalled or request.url.host
+            called.append(request.url.host)
+            await asyncio.sleep(max(0.5 - now(), 0.01) if request.url.host == stalled else 0.01)
+            return from_node(200, json={})
+
+        async def calls() -> None:
+            urls = ["https://a.invalid", "https://b.invalid"]
+            async with AsyncClient(urls, "token", transport=httpx.MockTransport(answer)) as sky:
+                await sky.request("GET", "/v1/terms")
+                self.assertLess(now(), 0.3)
+                await asyncio.sleep(1.5)
+                called.clear()
+                await asyncio.gather(*(sky.request("GET", "/v1/terms") for _ in range(100)))
+                self.assertIn(stalled, called)
+
+        simulate(calls())
 
     def test_a_busy_node_is_not_left_however_slow_the_link(self) -> None:
         async def calls(round_trip: float) -> None:

@@ -1,12 +1,13 @@
-// Chooses among a provider's nodes, and leaves a frozen one within a second.
+// Chooses among a provider's nodes, and leaves a frozen one in about a quarter of a second.
 //
 // A node may rightly take 5 s to answer, so no timeout can be that short. But a node that is only busy still answers
 // /healthz at once. So a node that has been quiet is asked that, and is left if it stays silent while another answers.
 
 export const attemptMs = 6000;
 // A node is probed once it has been quiet for quietMs. The others are probed othersAfterMs later,
-// and it is frozen after frozenAfterMs, or thrice the time that another took.
-const quietMs = 250, othersAfterMs = 150, frozenAfterMs = 500;
+// and it is frozen after frozenAfterMs, or thrice the time that another took. A call asks again after askEveryMs.
+const quietMs = 150, othersAfterMs = 40, frozenAfterMs = 110, askEveryMs = 250;
+// A frozen node is avoided no longer once it answers its probe.
 const shunFailedMs = 1000, shunFrozenMs = 10_000;
 // The seat is a trip nearer to the other providers, so its first seatCalls count as none while it is under seatLoad.
 // A seat that asks to be spared counts as having a call more than it has.
@@ -33,7 +34,9 @@ export class Node {
   spared = false;
   heard = -Infinity;
   shunnedUntil = -Infinity;
+  frozenUntil = -Infinity;
   examination: Promise<boolean> | undefined;
+  openProbe: Promise<number | undefined> | undefined;
 
   constructor(url: string) {
     const parsed = URL.canParse(url) ? new URL(url) : undefined;
@@ -52,9 +55,9 @@ export class Node {
     this.heard = performance.now();
   }
 
-  shun(ms = shunFailedMs): void {
+  shun(): void {
     this.preferred = false;
-    this.shunnedUntil = Math.max(this.shunnedUntil, performance.now() + ms);
+    this.shunnedUntil = performance.now() + shunFailedMs;
   }
 }
 
@@ -72,7 +75,7 @@ export class Nodes {
   inOrder(forStream: boolean): Node[] {
     const now = performance.now(), seat = forStream ? seatCalls : -seatCalls;
     return this.#all
-      .map((node) => ({ node, free: Math.max(node.shunnedUntil, now), strain: node.calls + (node.preferred ? seat : 0) + Number(node.spared) + Math.random() }))
+      .map((node) => ({ node, free: Math.max(node.shunnedUntil, node.frozenUntil, now), strain: node.calls + (node.preferred ? seat : 0) + Number(node.spared) + Math.random() }))
       .sort((a, b) => a.free - b.free || a.strain - b.strain)
       .map(({ node }) => node);
   }
@@ -114,7 +117,7 @@ export class Nodes {
       if (pause > 0) continue;
       node.examination ??= this.#isFrozen(node).finally(() => (node.examination = undefined)); // All calls share one.
       if ((await node.examination) && !done.aborted) connection.abort(new Error("the node gives no sign of life, and another does"));
-      pause = quietMs;
+      pause = askEveryMs;
     }
   }
 
@@ -123,20 +126,39 @@ export class Nodes {
     let frozen = false;
     const outlive = async (other: Node) => {
       if (!(await sleep(othersAfterMs, signal))) return;
-      const asked = performance.now();
-      if (!(await this.#probe(other, signal))) return;
-      const took = performance.now() - asked;
-      if (!(await sleep(Math.max(frozenAfterMs - othersAfterMs - took, 2 * took), signal))) return;
+      const took = await this.#openProbe(other);
+      if (took === undefined) return;
+      // An overloaded node is slow to accept a probe's connection, so its answers to other calls count as life.
+      for (let pause = Math.max(frozenAfterMs - othersAfterMs - took, 2 * took); pause > 0; ) {
+        if (!(await sleep(pause, signal))) return;
+        pause = node.heard + quietMs + frozenAfterMs - performance.now();
+      }
       frozen = true;
-      node.shun(shunFrozenMs);
+      node.frozenUntil = performance.now() + shunFrozenMs;
       decided.abort();
     };
     // A refusal counts as life, since a node that is stopping still finishes its work.
-    void this.#probe(node, signal).then(() => decided.abort());
+    void this.#openProbe(node).then(() => decided.abort());
     for (const other of this.#all) if (other !== node) void outlive(other);
     await sleep(attemptMs, signal);
     decided.abort();
     return frozen;
+  }
+
+  /**
+   * Gives the time that a node takes over a sign of life, or undefined if it gives none.
+   * Cutting a probe off would close its connection, so all who ask share one, and it runs to its end.
+   */
+  #openProbe(node: Node): Promise<number | undefined> {
+    const timed = async () => {
+      const asked = performance.now(), connection = new AbortController();
+      const limit = setTimeout(() => connection.abort(), attemptMs);
+      const alive = await this.#probe(node, connection.signal);
+      clearTimeout(limit);
+      node.openProbe = undefined;
+      return alive ? performance.now() - asked : undefined;
+    };
+    return (node.openProbe ??= timed());
   }
 
   async #probe(node: Node, signal: AbortSignal): Promise<boolean> {
@@ -148,6 +170,7 @@ export class Nodes {
       return false;
     }
     node.heard = performance.now();
+    node.frozenUntil = -Infinity;
     return true;
   }
 }

@@ -90,14 +90,31 @@ await test("a full page arrives over a thin link, but a trickle is left", async 
   await simulate(assert.rejects(read(50_000), Unreachable), 50);
 });
 
-await test("a frozen node is left within a second", async () => {
+await test("a frozen node is left within half a second", async () => {
   for (let afterMs = 0; afterMs < 2000; afterMs += 70) {
     const { sky } = freezing(afterMs, 30, 4000), end = () => sky.end("f");
-    assert.ok((await simulate(end().then(end).then(end))) < afterMs + 1000); // Later calls keep away from it.
+    assert.ok((await simulate(end().then(end).then(end))) < afterMs + 500); // Later calls keep away from it.
     const news = freezing(afterMs, 30, 0).sky.watchFlights();
-    assert.ok((await simulate(news.next())) < afterMs + 1000);
+    assert.ok((await simulate(news.next())) < afterMs + 500);
     await news.return();
   }
+});
+
+await test("a node that only stalled is called again", async () => {
+  const wakes = Date.now() + 500, called: string[] = [];
+  let stalled: string | undefined;
+  const send: typeof fetch = async (url, init) => {
+    const { host } = new URL(url as string);
+    called.push(host);
+    await wait(host === (stalled ??= host) ? Math.max(wakes - Date.now(), 10) : 10, init?.signal);
+    return fromNode("{}");
+  };
+  const sky = new Client(["https://a.invalid", "https://b.invalid"], "token", { fetch: send }), call = () => sky.request("GET", "/v1/terms");
+  assert.ok((await simulate(call())) < 300);
+  await simulate(wait(1500));
+  called.length = 0;
+  await simulate(Promise.all(Array.from({ length: 100 }, call)));
+  assert.ok(called.includes(stalled!));
 });
 
 await test("a busy node is not left, however slow the link", async () => {

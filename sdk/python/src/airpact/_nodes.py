@@ -1,4 +1,4 @@
-"""Chooses among a provider's nodes, and leaves a frozen one within a second.
+"""Chooses among a provider's nodes, and leaves a frozen one in about a quarter of a second.
 
 A node may rightly take 5 s to answer, so no timeout can be that short. But a node that is only busy still answers
 /healthz at once. So a node that has been quiet is asked that, and is left if it stays silent while another answers.
@@ -15,8 +15,9 @@ import httpx
 
 ATTEMPT_S = 6.0
 # A node is probed once it has been quiet for QUIET_S. The others are probed OTHERS_AFTER_S later,
-# and it is frozen after FROZEN_AFTER_S, or thrice the time that another took.
-QUIET_S, OTHERS_AFTER_S, FROZEN_AFTER_S = 0.25, 0.15, 0.5
+# and it is frozen after FROZEN_AFTER_S, or thrice the time that another took. A call asks again after ASK_EVERY_S.
+QUIET_S, OTHERS_AFTER_S, FROZEN_AFTER_S, ASK_EVERY_S = 0.15, 0.04, 0.11, 0.25
+# A frozen node is avoided no longer once it answers its probe.
 SHUN_FAILED_S, SHUN_FROZEN_S = 1.0, 10.0
 # The seat is a trip nearer to the other providers, so its first SEAT_CALLS count as none while it is under SEAT_LOAD.
 # A seat that asks to be spared counts as having a call more than it has.
@@ -48,8 +49,9 @@ class Node:
         self.url = url.rstrip("/")
         self.calls = 0
         self.preferred = self.spared = False
-        self.heard = self.shunned_until = -math.inf
+        self.heard = self.shunned_until = self.frozen_until = -math.inf
         self.examination: asyncio.Task[bool] | None = None
+        self.open_probe: asyncio.Task[float | None] | None = None
 
     def note(self, answer: httpx.Response) -> None:
         load = answer.headers.get("Airpact-Load", "")
@@ -58,9 +60,9 @@ class Node:
         self.preferred = "Airpact-Seat" in answer.headers and not busy
         self.heard = now()
 
-    def shun(self, seconds: float = SHUN_FAILED_S) -> None:
+    def shun(self) -> None:
         self.preferred = False
-        self.shunned_until = max(self.shunned_until, now() + seconds)
+        self.shunned_until = now() + SHUN_FAILED_S
 
 
 class Nodes:
@@ -74,10 +76,12 @@ class Nodes:
         """Returns the nodes, the best first. Streams keep away from the seat, which every clearance needs."""
         seat = SEAT_CALLS if for_stream else -SEAT_CALLS
         present = now()
-        return sorted(
-            self.all,
-            key=lambda n: (max(n.shunned_until, present), n.calls + seat * n.preferred + n.spared, random.random()),
-        )
+
+        def rank(n: Node) -> tuple[float, int, float]:
+            free = max(n.shunned_until, n.frozen_until, present)
+            return free, n.calls + seat * n.preferred + n.spared, random.random()
+
+        return sorted(self.all, key=rank)
 
     @asynccontextmanager
     async def patience(self, node: Node, seconds: float, lasting: bool = False) -> AsyncIterator[Callable[[], None]]:
@@ -126,28 +130,47 @@ class Nodes:
                 node.examination = asyncio.create_task(self._is_frozen(node))
             if await asyncio.shield(node.examination):
                 return
-            await asyncio.sleep(QUIET_S)
+            await asyncio.sleep(ASK_EVERY_S)
 
     async def _is_frozen(self, node: Node) -> bool:
         async def outlive(other: Node) -> None:
             await asyncio.sleep(OTHERS_AFTER_S)
-            asked = now()
-            if not await self._probe(other):
-                await asyncio.Event().wait()
-            took = now() - asked
-            await asyncio.sleep(max(FROZEN_AFTER_S - OTHERS_AFTER_S - took, 2 * took))
+            took = await asyncio.shield(self._open_probe(other))
+            pause = ATTEMPT_S if took is None else max(FROZEN_AFTER_S - OTHERS_AFTER_S - took, 2 * took)
+            # An overloaded node is slow to accept a probe's connection, so its answers to other calls count as life.
+            while pause > 0:
+                await asyncio.sleep(max(pause, 0.001))
+                pause = node.heard + QUIET_S + FROZEN_AFTER_S - now()
 
         # A refusal counts as life, since a node that is stopping still finishes its work.
-        own = asyncio.create_task(self._probe(node))
-        tasks = [own, *(asyncio.create_task(outlive(other)) for other in self.all if other is not node)]
+        own = self._open_probe(node)
+        others = [asyncio.create_task(outlive(other)) for other in self.all if other is not node]
         try:
-            done, _ = await asyncio.wait(tasks, timeout=ATTEMPT_S, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([own, *others], return_when=asyncio.FIRST_COMPLETED)
         finally:
-            await end_all(tasks)
-        if not done or own in done:
+            await end_all(others)
+        if own.done():
             return False
-        node.shun(SHUN_FROZEN_S)
+        node.frozen_until = now() + SHUN_FROZEN_S
         return True
+
+    def _open_probe(self, node: Node) -> asyncio.Task[float | None]:
+        """Gives the time that a node takes over a sign of life, or None if it gives none.
+
+        Cutting a probe off would close its connection, so all who ask share one, and it runs to its end.
+        """
+
+        async def timed() -> float | None:
+            asked = now()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(ATTEMPT_S):
+                    if await self._probe(node):
+                        return now() - asked
+            return None
+
+        if node.open_probe is None or node.open_probe.done():
+            node.open_probe = asyncio.create_task(timed())
+        return node.open_probe
 
     async def _probe(self, node: Node) -> bool:
         try:
@@ -155,11 +178,12 @@ class Nodes:
             (await self._http.get(node.url + "/healthz")).raise_for_status()
         except httpx.HTTPError:
             return False
-        node.heard = now()
+        node.heard, node.frozen_until = now(), -math.inf
         return True
 
     async def close(self) -> None:
         await end_all([node.examination for node in self.all if node.examination])
+        await end_all([node.open_probe for node in self.all if node.open_probe])
 
 
 async def end_all(tasks: Sequence[asyncio.Task[object]]) -> None:
