@@ -13,7 +13,8 @@ type Logins struct {
 	Audience string `json:"audience,omitempty"`
 	// KeysURL is where it publishes its keys. If that is left out, the node asks the issuer.
 	KeysURL string `json:"keys_url,omitempty"`
-	// IDTokens takes the issuer's ID tokens too, for one whose access tokens cannot be checked.
+	// IDTokens takes the issuer's ID tokens too. It is off because an ID token is meant for the program that logged in,
+	// and not as a credential. Turn it on for an issuer whose access tokens cannot be checked. See journal/standard-field.md.
 	IDTokens bool `json:"id_tokens,omitzero"`
 	// OperatorClaim holds the operator's name, and is "sub" by default. RolesClaim holds the
 	// names of roles, and is "roles" by default. Either may be a path, such as "realm_access.roles".

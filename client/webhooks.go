@@ -40,6 +40,9 @@ type WebhookList struct {
 }
 
 // WebhookHosts are those to which a provider lets webhooks go.
+//
+// Webhooks give an operator its news with no open stream. There are no hosts at first, because an operator could
+// otherwise have a node call any address. Add each host that an operator shows to be its own. See journal/webhooks.md.
 type WebhookHosts struct {
 	// Hosts are names or addresses. One with no port stands for every port.
 	Hosts []string `json:"hosts"`

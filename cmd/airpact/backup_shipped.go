@@ -86,6 +86,7 @@ func storeFlags(cmd *cobra.Command) *shipped {
 	cmd.Flags().StringVar(&s.address.Region, "region", "", "the bucket's region; by default the server is asked")
 	cmd.Flags().StringVar(&s.request.Book, "book", "", "which book to fetch, if the store has several")
 	cmd.Flags().StringVar(&s.keyFile, "key", "", "the file from 'airpact backup-key'")
+	// This saves what is left of a damaged store. It is off because the later records are then lost. Set it if the object cannot be found: journal/shipped-backups.md.
 	cmd.Flags().BoolVar(&s.acceptLoss, "accept-loss", false, "take a backup that ends early, because an object is missing or damaged")
 	return s
 }

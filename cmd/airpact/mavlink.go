@@ -31,6 +31,7 @@ func mavlinkCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&address, "link", "udpin:127.0.0.1:14445", "udpin:HOST:PORT or tcpin:HOST:PORT to listen, udpout:HOST:PORT or tcp:HOST:PORT to call, or serial:DEVICE:BAUD")
 	cmd.Flags().StringVar(&keyFile, "signing-key-file", "", "a file with the drones' MAVLink 2 passphrase, or their key in hexadecimal; only frames that it signed are heard")
+	// This serves autopilots that cannot sign. It is off because anyone who reaches the port could then speak for a drone. See journal/mavlink.md.
 	cmd.Flags().BoolVar(&unsigned, "unsigned", false, "listen beyond loopback with no signing key, on a network that no stranger can reach")
 	cmd.MarkFlagsMutuallyExclusive("signing-key-file", "unsigned")
 	return o.command(cmd, func(ctx context.Context, args []string) (err error) {

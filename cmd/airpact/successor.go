@@ -48,6 +48,7 @@ func successorExportCommand() *cobra.Command {
 func successorFoundCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "found [EXPORT...]", Short: "Show the successor that this provider's export and the others' make, or found it"}
 	confirmed := cmd.Flags().String("confirm", "", "found the successor, if it has this `DIGEST`; that cannot be undone")
+	// This lets a sole survivor go on. It is off because the others could run the old pool, and clear the same sky. See journal/two-notices.md.
 	alone := cmd.Flags().Bool("alone", false, "vouch that the providers that are left out will never run the old pool again")
 	return memberCommand(cmd, func(m *pool.Member, exports []string) error {
 		plan, err := successor.Draw(m, exports)
