@@ -4,7 +4,6 @@ package carry
 
 import (
 	"bytes"
-	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -12,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/rules/index"
