@@ -149,54 +149,6 @@ func (d *Desk) Position(ctx context.Context, c access.Caller, flight string) (Po
 	return d.Heard(e.ID)
 }
 
-const positionFormat = 3
-
-// positionMessage is all that passes between providers about a drone in the air.
-type positionMessage struct {
-	Format uint8
-	ID     index.ID
-	Report sharedPosition
-	// Proof is needed if the sender is neither owner nor custodian.
-	Proof index.PassProof
-}
-
-// sharedPosition is the part of a Position that every release reads.
-type sharedPosition struct {
-	Point                        geo.LngLat
-	AltitudeM                    float64
-	Time                         int64
-	OnGround                     bool
-	SurfaceErrorM                float64
-	SpeedMS, TrackDeg, AccuracyM Measure
-}
-
-// positionTrailer follows a positionMessage. A release that knows no sources ignores it, and sends none.
-type positionTrailer struct {
-	Parked bool
-	Source uint16
-}
-
-func encodePosition(id index.ID, at Position, proof index.PassProof) []byte {
-	shared := sharedPosition{at.Point, at.AltitudeM, at.Time, at.OnGround, at.SurfaceErrorM, at.SpeedMS, at.TrackDeg, at.AccuracyM}
-	message, _ := binary.Append(nil, binary.BigEndian, positionMessage{positionFormat, id, shared, proof}) // Both sizes are fixed.
-	message, _ = binary.Append(message, binary.BigEndian, positionTrailer{at.Parked, at.Source})
-	return message
-}
-
-func decodePosition(message []byte) (m positionMessage, at Position, ok bool) {
-	n, err := binary.Decode(message, binary.BigEndian, &m)
-	if err != nil || m.Format != positionFormat {
-		return m, at, false
-	}
-	var more positionTrailer
-	_, _ = binary.Decode(message[n:], binary.BigEndian, &more) // It stays zero if there is none.
-	r := m.Report
-	return m, Position{
-		Point: r.Point, AltitudeM: r.AltitudeM, Time: r.Time, OnGround: r.OnGround, Parked: r.OnGround && more.Parked, Source: more.Source,
-		SurfaceErrorM: r.SurfaceErrorM, SpeedMS: r.SpeedMS, TrackDeg: r.TrackDeg, AccuracyM: r.AccuracyM,
-	}, true
-}
-
 // sharePosition sends a report to the nodes of the flight's owner and custodian.
 func (d *Desk) sharePosition(e *index.Entry, r report) {
 	message := encodePosition(e.ID, r.Position, r.proof)
@@ -234,7 +186,7 @@ func (d *Desk) receivePosition(from, provider string, message []byte) {
 // sharedKey returns the key of the pass that vouches for a shared position, or zero. Any signatures end the message.
 func sharedKey(message []byte, m positionMessage, at Position, sender string) index.PassKey {
 	var g index.Signatures
-	rest := message[min(len(message), binary.Size(m)+binary.Size(positionTrailer{})):]
+	rest := message[min(len(message), positionBytes+trailerBytes):]
 	if _, err := binary.Decode(rest, binary.BigEndian, &g); err == nil && g.Cover(m.ID, at.exact()) {
 		return g.Key()
 	}
