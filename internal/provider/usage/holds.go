@@ -88,12 +88,14 @@ type holds struct {
 	mu    sync.Mutex
 	turns uint64
 	byKey map[string]*hold
-	// byOperator has the same holds.
+	// byOperator has the same holds, and released those of them that have been released.
 	byOperator map[string]*operatorHolds
+	released   map[string]*hold
 	// standing has this node's own standing holds by operator, oldest first.
 	standing map[string][]*standingHold
 	// changed says that some hold may soon be dropped or released, and not only by its age.
-	changed  bool
+	changed bool
+	// lookedAt is when every hold's age was last looked at.
 	lookedAt time.Time
 	// snapshots counts those that the book has loaded. The index has been fresh since the first caughtUp of them.
 	snapshots, caughtUp int
@@ -128,6 +130,7 @@ func (h *holds) forget(key string, held *hold) {
 	of := h.byOperator[held.Operator]
 	of.sum = of.sum.plus(held.share(), -1)
 	delete(h.byKey, key)
+	delete(h.released, key)
 	delete(of.byKey, key)
 	if len(of.byKey) == 0 {
 		delete(h.byOperator, held.Operator)
@@ -147,6 +150,7 @@ func (h *holds) sum(operator string) share {
 func (m *Meter) watchHolds() (stop func()) {
 	h := &m.tally.holds
 	h.byKey, h.byOperator, h.standing = map[string]*hold{}, map[string]*operatorHolds{}, map[string][]*standingHold{}
+	h.released = map[string]*hold{}
 	h.caughtUp = 1 // Every watch begins with a Reset, and a node that starts waits for its index anyway.
 	return m.book.Watch(holdsPrefix, func(e book.Event) {
 		h.mu.Lock()
@@ -205,6 +209,7 @@ func (m *Meter) showSkipped(ctx context.Context) error {
 func (h *holds) release(r holdRelease) {
 	if held, known := h.byKey[r.Key]; known {
 		held.releasedAt, h.changed = max(r.Seq, 1), h.changed || !held.isStanding()
+		h.released[r.Key] = held
 	}
 }
 
@@ -291,29 +296,33 @@ func (h *hold) hasLapsed(earliest int64) bool {
 	return time.Since(h.arrived) > life || h.At != 0 && earliest-h.At > life.Microseconds()
 }
 
-// isDue reports whether dropHolds should look at every hold now.
-func (h *holds) isDue() bool {
+// due returns the holds that dropHolds should look at now, if it has anything to do. They need mu.
+// A large provider has thousands of standing holds, and those that have not been released can end only by their age.
+func (h *holds) due() (_ map[string]*hold, isDue bool) {
 	const ageInterval = 500 * time.Millisecond
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.changed && time.Since(h.lookedAt) < ageInterval {
-		return false
+	changed := h.changed
+	h.changed = false
+	if time.Since(h.lookedAt) < ageInterval {
+		return h.released, changed
 	}
-	h.changed, h.lookedAt = false, time.Now()
-	return true
+	h.lookedAt = time.Now()
+	return h.byKey, true
 }
 
 // dropHolds forgets the holds that no longer count, and releases those that nobody else has.
 func (m *Meter) dropHolds() {
 	h, seq := &m.tally.holds, m.index.Seq()
-	if !h.isDue() {
+	due, isDue := h.due()
+	if !isDue {
 		return
 	}
 	m.sayWhatIsInUse()
 	done := h.spentStanding(false)
 	earliest := min(m.proposer.Earliest(), m.proposer.Now().UnixMicro())
 	h.mu.Lock()
-	for key, held := range h.byKey {
+	for key, held := range due {
 		lapsed := held.hasLapsed(earliest)
 		if lapsed && held.releasedAt == 0 {
 			done = append(done, key)
