@@ -54,6 +54,12 @@ func (c *Client) learnUnmarked(ctx context.Context, at *node) bool {
 	return true
 }
 
+// isGatewaysRefusal is whether a gateway has turned an attempt away, as with 404 once it has no route to its node.
+// Another node's gateway may not. If all of them do, the fault is likely the request's, so a call does not wait.
+func isGatewaysRefusal(status int, err error) bool {
+	return !worthRepeating(status) && StatusOf(err) == http.StatusBadGateway
+}
+
 // asGateways strips an answer that is not a node's of all that could pass for a verdict. A success becomes a 502.
 func asGateways(response *http.Response) *http.Response {
 	_ = response.Body.Close()

@@ -26,6 +26,32 @@ func TestAGatewaysAnswerIsNoVerdict(t *testing.T) {
 	}
 }
 
+func TestAGatewaysRefusalSendsACallToTheNextNode(t *testing.T) {
+	for _, status := range []int{302, 401, 404, 413} {
+		refuse := fromGateway(status)
+		require.NoError(t, script(t, client.Config{}, refuse, answer(http.StatusOK, "{}")).Do(t.Context(), putTerms, nil))
+
+		err := script(t, client.Config{}, refuse, refuse, refuse, refuse).Do(t.Context(), putTerms, nil)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "the call ends once every node's gateway has refused it")
+	}
+}
+
+func TestAStreamWaitsOutItsGatewaysRefusals(t *testing.T) {
+	resync := func(cursor string) http.HandlerFunc {
+		return answer(http.StatusOK, "id: "+cursor+"\nevent: resync\ndata: {}\n\n")
+	}
+	refuse := fromGateway(http.StatusNotFound)
+	c := script(t, client.Config{}, resync("1"), refuse, refuse, refuse, refuse, refuse, resync("2"))
+	stream, err := c.Events(t.Context(), client.EventOptions{})
+	require.NoError(t, err)
+	defer stream.Close()
+	for _, cursor := range []string{"1", "2"} {
+		event, err := stream.Next()
+		require.NoError(t, err)
+		require.Equal(t, cursor, event.ID)
+	}
+}
+
 func TestANodeThatIsUnavailableSpeaksOnlyForItself(t *testing.T) {
 	for _, status := range []int{429, 503} {
 		err := script(t, client.Config{NoRetry: true}, answer(status, problem)).Do(t.Context(), putTerms, nil)

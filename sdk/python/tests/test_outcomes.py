@@ -212,6 +212,23 @@ class Outcomes(unittest.TestCase):
 
         simulate(call())
 
+    def test_a_gateways_refusal_sends_a_call_to_the_next_node_until_all_have_refused(self) -> None:
+        async def call(refusals: int) -> None:
+            hosts: list[str] = []
+
+            def answer(request: httpx.Request) -> httpx.Response:
+                hosts.append(request.url.host)
+                return ok(request) if len(hosts) > refusals else httpx.Response(404)
+
+            try:
+                await client(answer).request("PUT", "/v1/terms")
+            finally:
+                self.assertEqual(sorted(hosts), ["a.invalid", "b.invalid", "c.invalid"])
+
+        simulate(call(2))
+        with self.assertRaises(OutcomeUnknown):
+            simulate(call(3))
+
     def test_a_proxys_not_found_cancels_no_flight(self) -> None:
         flagged = {"id": "f", "reservation": "r", "provider": "p", "state": "accepted", "token": "t", "flags": []}
         flagged |= {"custodian": "p", "handoff_overdue": "2027-01-01T00:00:00Z"}

@@ -204,22 +204,23 @@ export class Caller {
         try {
           await this.#authorize(tries);
           const answer = await this.#attempt(tries, node), { ok, status, headers } = answer.response;
-          const isNodes = fromNode(answer.response), isGatewaysPage = ok && !isNodes;
+          const isNodes = fromNode(answer.response);
           // A load balancer may have sent this try to two nodes, so even a 503 or a 429 speaks only for the last.
           if (!isNodes || worthRepeating(status) || tries.lostAccess(answer.response)) tries.noteUnanswered();
-          if (!isGatewaysPage && !worthRepeating(status)) {
+          if (isNodes && !worthRepeating(status)) {
             this.#lastVerdict = performance.now();
             return ok ? answer : { cause: errorOf(answer) };
           }
           cause = errorOf(answer);
+          mayMend ||= ok || worthRepeating(status); // Waiting does not mend a gateway's refusal.
           pause = Math.max(pause, 1000 * Number(headers.get("Retry-After")) || 0);
         } catch (error) {
           signal?.throwIfAborted();
           cause = error;
           if (!wasNeverSent(error)) tries.noteUnanswered();
+          mayMend ||= !isUntrusted(error);
         }
         node.shun();
-        mayMend ||= !isUntrusted(cause);
         // An import that is cut late, at a node that lives, must still have time for a repeat.
         const lives = performance.now() - node.heard < attemptMs / 2;
         if (isLasting(tries.call) && this.retryForMs > 0 && lives) sparedMs = Math.max(sparedMs, performance.now() - began - attemptMs);

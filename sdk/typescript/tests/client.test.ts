@@ -306,6 +306,19 @@ await test("a refusal is thrown although a later page fails", async () => {
   await assert.rejects(simulate(call, 50), (error) => error instanceof Refused && error.obstacles.next === "2");
 });
 
+await test("a gateway's refusal sends a call to the next node, and ends it once all have refused", async () => {
+  for (const refusals of [2, 3]) {
+    const hosts: string[] = [];
+    const send: typeof fetch = (url) => {
+      hosts.push(new URL(url as string).host);
+      return Promise.resolve(hosts.length > refusals ? fromNode("{}") : new Response("", { status: 404 }));
+    };
+    const call = simulate(new Client(threeNodes, "t", { fetch: send }).request("DELETE", "/v1/restrictions/r"));
+    await (refusals < 3 ? call : assert.rejects(call, OutcomeUnknown));
+    assert.deepEqual([hosts.length, new Set(hosts).size], [3, 3]);
+  }
+});
+
 await test("only a node's verdict settles a write, and its repeat is the same call", async () => {
   const problem = JSON.stringify({ error: { code: "no", message: "no" } });
   const gateways = [200, 404, 503].map((status) => () => new Response(problem, { status }));

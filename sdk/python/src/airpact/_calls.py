@@ -175,7 +175,9 @@ def _lost_access(answer: httpx.Response) -> bool:
 
 
 def _is_hopeless(error: BaseException | None) -> bool:
-    """Says whether a try failed before it was sent, in a way that waiting will not mend."""
+    """Says whether a try failed in a way that waiting will not mend: before it was sent, or by a gateway's refusal."""
+    if isinstance(error, _NotANode):
+        return error.status >= 300 and not worth_repeating(error.status)
     if isinstance(error, ssl.SSLCertVerificationError | httpx.LocalProtocolError):
         return True
     return error is not None and _is_hopeless(error.__cause__ or error.__context__)
@@ -230,8 +232,7 @@ class Caller:
                 except (httpx.RequestError, OSError, NoToken) as broken:  # A TimeoutError is an OSError.
                     error = broken
                 else:
-                    is_gateways_page = answer.is_success and not _from_node(answer)
-                    if not (is_gateways_page or worth_repeating(answer.status_code)):
+                    if _from_node(answer) and not worth_repeating(answer.status_code):
                         self._last_verdict = now()
                         tries.unknown = tries.unknown or _lost_access(answer)
                         return (answer, node) if answer.is_success else _error_of(answer)
