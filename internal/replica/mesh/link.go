@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,18 +18,35 @@ import (
 type frame struct{ bytes []byte }
 
 // frames spares a leader, which sends each entry to every seat, from making that much garbage.
-var frames = sync.Pool{New: func() any { return new(frame) }}
+// The frames in frames[n] have room for 1<<n bytes. In one pool each would grow to the longest message
+// that it had ever held, and a queue of short ones would take hundreds of megabytes.
+var frames [reusedBits + 1]sync.Pool
+
+// roomBits returns the n of the pool for a frame of so many bytes, which may be beyond the last.
+func roomBits(bytes int) int { return bits.Len(uint(bytes - 1)) }
+
+// takeFrame returns a frame with room for so many bytes, and for less than twice as many.
+func takeFrame(bytes int) *frame {
+	n := roomBits(bytes)
+	if n > reusedBits {
+		return &frame{make([]byte, 0, bytes)}
+	}
+	if f, ok := frames[n].Get().(*frame); ok {
+		return f
+	}
+	return &frame{make([]byte, 0, 1<<n)}
+}
 
 func newFrame(channel Channel, message []byte) *frame {
-	f := frames.Get().(*frame)
+	f := takeFrame(headerBytes + len(message))
 	f.bytes = binary.BigEndian.AppendUint32(append(f.bytes[:0], byte(channel)), uint32(len(message)))
 	f.bytes = append(f.bytes, message...)
 	return f
 }
 
 func (f *frame) release() {
-	if cap(f.bytes) <= reusedBytes {
-		frames.Put(f)
+	if n := roomBits(cap(f.bytes)); n <= reusedBits {
+		frames[n].Put(f)
 	}
 }
 

@@ -44,7 +44,8 @@ const (
 	// turnBytes is the most that a sender writes itself, and that is written before waiting for the kernel.
 	turnBytes = 64 << 10
 	// reusedBytes is the largest buffer that is kept for another message.
-	reusedBytes = 512 << 10
+	reusedBytes = 1 << reusedBits
+	reusedBits  = 19
 
 	beatInterval   = 100 * time.Millisecond
 	redialInterval = 100 * time.Millisecond
