@@ -272,6 +272,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [short-collections](short-collections.md) | Shorter and rarer garbage collections | Partly superseded by [unread-flights](unread-flights.md) |
 | [unread-flights](unread-flights.md) | Flights lie in blocks that the collector never reads; a cheaper hash; why there are no buckets | Partly superseded by [tagged-pages](tagged-pages.md) |
 | [tagged-pages](tagged-pages.md) | A search reads one word for each item, at the same price; a busy node collects less often | In force |
+| [a-hundredth-here-and-there](a-hundredth-here-and-there.md) | Ten small savings at size; why copying the heap stalled a node; what its memory is | In force |
 | [views-and-more-logs](views-and-more-logs.md) | Why every node judges, and one log serves a nation | In force |
 | [turn-of-the-minute](turn-of-the-minute.md) | The stall at the turn of each minute | In force |
 | [node-cpu](node-cpu.md) | Where 15 nodes on one machine spent their time | Record |
