@@ -29,10 +29,26 @@ New rules moved every schedule onto other paths, and two seeds then failed.
 
 **`TestSoundMajoritySchedules/121` was the test's.** The fourth seat's sync took 255 ms, so a write or a read took about 520 ms of the 755 allowed. But the test waited until a node had no read at all in progress, and the load kept beginning later ones. It now also accepts a node that has proved the test's own read, and every earlier one, within the same limit.
 
-## A stop that is still open
+## An old seat that stayed in an earlier term
 
-At 00630e0b, `TestSchedulesWithHandoversAndSlowNodes/1098` ends with no leader. No answer is wrong. In a pool of four, one provider retires the node that has its seat. Before that seat has moved, a second provider hands its own to a sibling, and the leader gives up. The other three old seats and the heir all run and hear each other, but the old seat stays in an earlier term, and nobody is elected in 50 s.
+At 00630e0b, `TestSchedulesWithHandoversAndSlowNodes/1098` ended with no leader. No answer was wrong. In a pool of four, one provider retired the node that had its seat. Before that seat had moved, a second provider handed its own to a sibling. The other three old seats and the heir all ran and heard each other, and nobody was elected in 50 s. The next commit moved the seed's path, so it passed again, which cleared nothing.
 
-**The cause has not been found, and the fault is not fixed.** The seed reached it only because seats had stopped watching their siblings' batches, which moved its path. That rule now applies only where a leader counts work, which the simulation's schedules do not. So the seed passes again, and that clears nothing. To see the stop, run this at 00630e0b:
+**The cause** showed in a print of every pre-vote. The retirement only took away the spare seat.
 
-    AIRPACT_LONG=1 AIRPACT_SEED=1098 go test ./internal/replica/simulation -run '^TestSchedulesWithHandoversAndSlowNodes$'
+1. The heir was 16 steps and one term past the leader, which is as far as a recovery skips. The move needed it, so the leader gave up.
+2. Two seats stood, were refused by the heir, and took its term from the refusal.
+3. A seat promises such a term only once two rivals' seats are near it, in both sets of a move. In the outgoing set, the second rival was the old seat.
+4. The old seat's log ended its move, so it did not stand. It was never refused, and never took the term. It granted every pre-vote, and the other two ignored each other's.
+
+So the rule of step 3 relied on every seat's standing sooner or later. One that is leaving or barred does not stand either.
+
+| Option | |
+|---|---|
+| Count two rivals in either set | It loosens the rule by which a recovery voids a forgotten promise, and would need a model. It helps only in a move |
+| The old seat stands | It could lead a pool in which it has no seat, and the other seats that do not stand would be left |
+| Any seat follows two rivals' terms | Two seats that do not stand could wait for each other |
+| **A seat that does not stand takes a candidate's term** | A refusal gives the same party the same power over a seat that stands, under the same allowance. Entering a later term promises nothing |
+
+`keepUpWith` acts only on a gap of 16 steps, after four timeouts in which no peer has had a leader. With that change alone at 00630e0b, the seed elects a leader 1.1 s after the last gave up. `TestAMoveEndsThoughItsHeirIsManyTermsAhead` needs no retirement: one provider of four is down.
+
+**Not tried.** As a pool of three seats its fourth provider, step 3 needs both rivals of the outgoing set. By reading, a dead seat and a recovery in that moment would stop the pool until the dead seat is started.

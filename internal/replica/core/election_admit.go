@@ -45,9 +45,28 @@ func (el *election) mayPromise(term uint64) bool {
 	return term <= max(el.log.last().Term, el.proof.GetTerm(), ofTwoRivals)+maxPromiseLead
 }
 
+// keepUpWith takes a seat that does not stand to the term of a candidate that is far ahead.
+//
+// A recovery can leave some seats more than maxPromiseLead past the rest. The rest follow when they stand and are
+// refused. But the old seat of a move may never stand. If the pool needs its vote, the others also need its term
+// before they may promise, and nobody would be elected. So it believes a candidate as far as it would a refusal.
+func (el *election) keepUpWith(p *peer, term uint64) {
+	farBehind := !el.Notary.Trusted && term >= el.term+maxPromiseLead
+	stuck := el.now-max(el.lostAt, el.roleAt) > 4*el.patientTimeout() && !el.leaderAlive()
+	if !farBehind || !stuck || el.canStand() {
+		return
+	}
+	if el.admitTerm(p, term) {
+		el.raiseTerm(term)
+	}
+}
+
 // admitCandidate ignores a candidate while the leader is well, so that no party
 // can force an election alone.
 func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
+	if raftpb.MessageType(w.Type) == raftpb.MsgPreVote {
+		el.keepUpWith(p, w.Term-1) // A pre-vote names the term after its sender's.
+	}
 	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
 	led := el.ledWithin(el.timing.timeout/2) && el.proof.Term >= el.term
 	if led || el.now < p.limits.shunnedUntil || el.barred(p.party) || el.passesOver(p) || log.Before(el.seating.recovery.floor) {
