@@ -86,4 +86,4 @@ In the next run of a nation, seats accused three honest leaders of censorship. S
 | And no seat watches its siblings | 7,535 | 3 | 4.8, and some expired | 0 |
 | **And relaying ends when it overtakes** | 8,008 | 3 | 2.8 | 0 |
 
-**What is left.** The nation's accusers were rivals' seats, so the first fault does not explain them, and the simulation has not shown their case. Our guess is that a leader whose machine is seconds behind holds even a seat's lane, until it has prepared what that lane last sent. And a wary leader still checks signatures under its lock.
+**What is left.** The nation's accusers were rivals' seats, so the first fault does not explain them, and at first the simulation did not show their case. Our guess was that a leader whose machine is seconds behind holds even a seat's lane, until it has prepared what that lane last sent. That has [since been reproduced](elections-under-overload.md). And a wary leader still checks signatures under its lock.

@@ -69,7 +69,9 @@ func (cm *commitRule) release() {
 		}
 	}
 	if k := &cm.copies; through > k.released && !cm.catchUp.fetching {
-		cm.out.Apply = append(cm.out.Apply, cm.log.between(k.released, through)...)
+		for _, e := range cm.log.between(k.released, through) {
+			e.ReleasedAt, cm.out.Apply = cm.now, append(cm.out.Apply, e)
+		}
 		k.released = through
 	}
 }

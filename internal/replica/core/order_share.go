@@ -11,7 +11,7 @@ package core
 // Within a party's lane its nodes take turns. So each sees its batches land while the lane moves, and
 // none takes its siblings' burst for censorship.
 //
-// Every seat keeps the same accounts. It complains of a leader whose own party overdraws
+// Every seat keeps the same accounts. It complains of a leader whose party has overdrawn in its own terms
 // (election_slow.go), and relays a party's batches only at a pace that the leader never holds back.
 // So holding a flood back is never taken for censorship.
 //
@@ -49,9 +49,19 @@ const (
 // share is what a party's commands have cost this node.
 type share struct {
 	price time.Duration // the mean work of its recent commands
-	// These are the times at which it has repaid its work at its share, its work at twice its share, and its relays.
-	repaidAt, repaidTwiceAt, relayedAt time.Duration
-	overdrawnUntil                     time.Duration
+	// These are the times at which it has repaid its work at its share, and its relays.
+	repaidAt, relayedAt time.Duration
+	// These have the work that it has appended itself, as that was committed and as it was applied.
+	committed, applied debt
+	overdrawnUntil     time.Duration
+}
+
+// debt is work that is repaid at twice a party's share.
+type debt struct{ repaidAt time.Duration }
+
+func (d *debt) add(at, work time.Duration) (owed time.Duration) {
+	d.repaidAt = min(max(d.repaidAt, at)+work/2, at+longestDebt)
+	return d.repaidAt - at
 }
 
 // lane holds the batches of one party that another, or itself, has sent to the leader.
@@ -101,7 +111,7 @@ func (s *share) estimate(commands, bytes int) time.Duration {
 }
 
 // charge takes in what a batch has cost. Anyone can resend a batch, so only one that was applied is owed for.
-func (od *ordering) charge(c ledger.Cost) {
+func (od *ordering) charge(entry ledger.Point, c ledger.Cost) {
 	if !c.Applied {
 		od.noteWaste(c.Bytes)
 	}
@@ -118,11 +128,25 @@ func (od *ordering) charge(c ledger.Cost) {
 	}
 	work := c.Work + byteWork*time.Duration(c.Bytes)
 	s.repaidAt = min(max(s.repaidAt, od.now)+work, od.now+longestDebt)
-	s.repaidTwiceAt = min(max(s.repaidTwiceAt, od.now)+work/2, od.now+longestDebt)
-	// A node that is catching up applies work faster than it was sent.
-	if s.repaidTwiceAt-od.now > overdraft && od.catchUp.source == nil {
+	if !od.ledTerm(c.Party, entry.Term) { // Its pace was another leader's doing.
+		return
+	}
+	committedAt := od.now
+	if entry.Index > od.log.base.Index && od.log.has(entry) {
+		committedAt = od.log.at(entry.Index).ReleasedAt
+	}
+	// A machine that has paused applies work faster than it was committed, and so does a node that is catching up.
+	owed := min(s.committed.add(committedAt, work), s.applied.add(od.now, work))
+	if owed > overdraft && od.catchUp.source == nil {
 		s.overdrawnUntil = od.now + overdrawnFor
 	}
+}
+
+// ledTerm reports whether a term is that of one of a party's nodes.
+func (od *ordering) ledTerm(party string, term uint64) bool {
+	return slices.ContainsFunc(od.view.Roster.Parties, func(p ledger.Party) bool {
+		return p.ID == party && slices.ContainsFunc(p.Nodes, func(n ledger.Node) bool { return ledger.Owns(n.Name, term) })
+	})
 }
 
 // overdrawn reports whether a peer's party has lately taken more than its share, by its work or by its waste.
