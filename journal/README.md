@@ -80,7 +80,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [observers](observers.md) | Observers pull the log, and apply what a majority has signed | Lost |
 | [ids](ids.md) | No rival can take a provider's ids | In force |
 | [tolls](tolls.md) | Every command pays by its size | In force |
-| [elections-under-overload](elections-under-overload.md) | Why an overloaded pool kept changing its leader | In use |
+| [elections-under-overload](elections-under-overload.md) | Why an overloaded pool kept changing its leader | In force |
 | [shares](shares.md) | The leader paces each provider by what its commands cost | In force |
 | [no-rival-grounds-a-provider](no-rival-grounds-a-provider.md) | Pads, limits on outranking, and emergencies | In force |
 

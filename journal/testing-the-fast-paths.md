@@ -28,7 +28,7 @@ Three providers are clearing flights when the other two return. Their seats say 
 
 In the first run the same node led again 3.3 s later, and returning nodes fetched up to three snapshots each. Books lost their leaders too, so the machine was starved, and timeouts stretch with that. This shows what starts the stall. That the load explains its length is an inference.
 
-It was not changed, since that rule is what stops a lying leader from making honest seats look slow. A seat that is fetching a snapshot could perhaps be excused as one that cannot vote is. That needs an argument that a leader cannot force a seat to fetch one.
+It was not changed, since that rule is what stops a lying leader from making honest seats look slow. A seat that is fetching a snapshot could perhaps be excused as one that cannot vote is. That needs an argument that a leader cannot force a seat to fetch one. `TestKnownIssueSeatsThatReturnForSnapshotsDeposeTheLeader` shows the election in the simulation.
 
 ## What was not reached
 
