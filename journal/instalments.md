@@ -68,6 +68,10 @@ Two faults were found by reading whatever else walks all entries, and each has a
 
 `TestNoReadSeesHalfOfASwitch` had gone from 300 zones to 200, so nothing raced a query against instalments. `TestNoQuerySeesHalfOfALargeEdition` now does. `Index.All` does show half an edition, and so may the console's map.
 
-On real processes an edition moved 10,000 zones. The importing provider and one other were killed at its first write. Readings finished it, and all four live providers, one of them restarted, showed the same 10,000 zones. **But a query over them waited 5.4 s.** For 50,000 that would be nearly half a minute, and queries of several areas wait anywhere. Any node whose query waits could send `Proceed`. That is not built.
+On real processes an edition moved 10,000 zones. The importing provider and one other were killed at its first write. Readings finished it, and all four live providers, one of them restarted, showed the same 10,000 zones. **But a query over them waited 5.4 s.** For 50,000 that would be nearly half a minute, and queries of several areas wait anywhere.
+
+So the pool's leader now takes over an edition that has had no `Proceed` for half a second, for as long as queries wait. Readings do the second half. Had every node whose query waits sent them, a rival could have stood behind six parts from each. The importer's siblings would not do either, since a whole provider can die. The parts cost the leader's provider no toll, and under half of its [share](shares.md). An importer that has only stalled doubles the pace when it returns.
+
+On real processes the importer of 15,000 new zones was killed at its first write, and a rival's query took 0.86 s. With the takeover switched off it took 2.4 s. Each is one run on a busy machine, and new zones need half the parts of moved ones.
 
 Four flights that 6fd9596b had cleared were each flagged by their new zone, after a restart and the gate. Streams, F3548 queries and a real successor were not tried between instalments.

@@ -164,7 +164,7 @@ func (n *node) openProvider() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.provider.Close, n.renewZones())
+	n.closers = append(n.closers, n.provider.Close, n.tendZones())
 	return nil
 }
 
@@ -175,10 +175,12 @@ func (n *node) flushTracks() {
 	n.provider.Tracks.Flush(ctx)
 }
 
-// renewZones keeps the times of imported geozones exact, until stop is called.
-func (n *node) renewZones() (stop func()) {
+// tendZones keeps the times of imported geozones exact, and finishes abandoned editions, until stop is called.
+func (n *node) tendZones() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var renewing sync.WaitGroup
-	renewing.Go(func() { restrictions.New(n.provider).RenewZones(ctx, n.log) })
-	return func() { cancel(); renewing.Wait() }
+	var duties sync.WaitGroup
+	desk := restrictions.New(n.provider)
+	duties.Go(func() { desk.RenewZones(ctx, n.log) })
+	duties.Go(func() { desk.FinishEditions(ctx, func() bool { return n.indexLog.Status().IsLeader }) })
+	return func() { cancel(); duties.Wait() }
 }

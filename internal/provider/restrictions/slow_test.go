@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -111,6 +113,37 @@ func TestARepeatAtASiblingFinishesALargeEdition(t *testing.T) {
 		require.Equal(w, client.ZoneAdded, done.Zones[0].Change)
 		w.holds(large)
 	})
+}
+
+func TestOnlyTheLeaderTakesOverAnEditionAndOnlyOnceItsImporterHasGone(t *testing.T) {
+	effort.NeedsFull(t)
+	for name, c := range map[string]struct{ leads, importing, takesOver bool }{
+		"abandoned":        {leads: true, takesOver: true},
+		"at a follower":    {},
+		"still proceeding": {leads: true, importing: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, options{}, func(w world) {
+				large, rival := edition{}, w.Node("bravo-1")
+				for i := range 8000 {
+					large[strconv.Itoa(i)] = float64(i) / 500
+				}
+				ctx, cut := context.WithCancel(w.ctx())
+				before[*index.Proceed](w, providertest.Deliver, cut)
+				_, err := send(ctx, w.near, w.file(large), nil)
+				w.fails(http.StatusGatewayTimeout, err)
+
+				go rival.FinishEditions(w.Context(), func() bool { return c.leads })
+				for range 3 {
+					if c.importing {
+						provider.WriterOf(w.near.Provider).Announce(&index.Proceed{})
+					}
+					w.wait(300 * time.Millisecond)
+				}
+				require.Equal(w, c.takesOver, !rival.Index.HoldsUpQueries())
+			})
+		})
+	}
 }
 
 // A successor would flag a cover as a restriction that it had lost, and no import would lift that flag.

@@ -10,7 +10,8 @@ package index
 // So all of the old edition is closed throughout the first half, and all of the new one throughout the second. A plan
 // that is granted is clear of one whole edition. A query shows one whole edition too: see instalments_read.go.
 //
-// The importing node sends Proceed for each part. Each reading of a clock writes a part as well, in case that node has died.
+// The importing node sends Proceed for each part. If it stops, the leader's node sends them while queries wait.
+// Each reading of a clock writes a part as well.
 
 import (
 	"encoding/binary"
@@ -109,6 +110,7 @@ func (*Proceed) fields(k *codec) {
 
 func (*Proceed) prepare(*state, string) step {
 	return func(s *state) *Verdict {
+		s.proceeds.Add(1)
 		if zones := s.proceed(); s.paid != nil {
 			s.paid.worked += switchZoneWork * zones
 		}

@@ -124,3 +124,9 @@ func (x *Index) IsSwitching(authority, set string) bool {
 func (x *Index) HasInstalments(party string) bool {
 	return fromAccount(x, party, func(a *account) bool { return a.instalments != nil })
 }
+
+// HoldsUpQueries reports whether any edition is in the half for which queries wait.
+func (x *Index) HoldsUpQueries() bool { return x.state.Load().halfWritten.Load().closesSky() }
+
+// Proceeds returns a count that changes whenever a Proceed is applied.
+func (x *Index) Proceeds() uint64 { return x.state.Load().proceeds.Load() }
