@@ -127,7 +127,8 @@ func TestPodsKeepWhatTheirSecretsHaveNotHeardOf(t *testing.T) {
 	startPods(pods...)
 	awaitNode(t, pods[0].node, "refuses the old disks", func(s *client.Status) bool {
 		require.False(t, s.Index.Ready)
-		return strings.Contains(s.Index.Waiting, "has charter 3")
+		// If its log ends with entries that it has not applied, it must apply them to learn that none is the charter.
+		return strings.Contains(s.Index.Waiting, "has charter 3") || strings.Contains(s.Index.Waiting, "charter 3 was in force, but the log")
 	})
 	awaitPods("startup", pods...)
 	for _, pod := range pods { // One of their Secrets has charter 2.
