@@ -141,7 +141,9 @@ func TestAChangeIsNotLostWhenTheIndexIsRebuilt(t *testing.T) {
 func TestAReceiverHearsOfAnUndoneFilingThatWasNeverAnswered(t *testing.T) {
 	inPool(t, func(w *world) {
 		w.Weaken()
-		w.other.BookLog.SlowCommands(time.Second) // The request saves its draft, and ends before it can record an answer.
+		// The request saves its draft, and ends before it can record an answer. Its commit falls between
+		// two turns of the webhook, which might otherwise make that record first.
+		w.other.BookLog.SlowCommands(1050 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(w.ctx(), 1500*time.Millisecond)
 		defer cancel()
 		_, _, err := w.other.File(ctx, acme, "f", w.request(0, 0))
