@@ -26,17 +26,28 @@ The processor time is no less, since the host's work is only moved to where nobo
 | Two boxes are tested with one branch, in place of up to four | 2% at scale 10, in streams | `BenchmarkStreams` at scale 10: looking up areas fell from 0.92 s to 0.60 |
 | A reader asks ahead for a whole sheet, and for the entries of its next events | The same, and 0.7% | The same look-ups fell from 1.08 s to 0.92. With both, reading fell from 3.5 s to 2.5, in one pair of runs |
 | What a query shows of an entry lies in two cache lines, and is asked for without a read | 0.9% at scale 10 | **No gain shown.** A query in `BenchmarkIndex` took 27.2 µs and then 27.5, but that encodes no answer |
-| A scan of the table asks ahead for 32 rows, and a snapshot for its next entries | 2% at scale 10; 3% in a nation | Not timed apart |
+| A scan of the table asks ahead for 32 rows, and a snapshot for its next entries | 2% at scale 10; 3% in a nation | In the small peak below, a snapshot took 0.35 s and then 0.27 |
 | History asks ahead for the entries of a page | 5% of a nation, at the turn of a minute | A page of 150,000 flights took 3.0, 2.4 and 2.6 s, and then 2.2, 2.6 and 2.1 |
 | What history carries beside a snapshot is packed by `klauspost/compress` | 2.5% of a nation, in 10 s that had a snapshot | 182 MB took 0.87 and 1.14 s, and then 0.54 and 0.47. The result is 4% smaller |
 | A shared position is encoded by hand | 2% at a nation's largest provider | Encoding and decoding one fell from 2,760 ns to 240 |
-| Holds that have not been released are looked at twice a second, and not 20 times | 3% at that provider, under a lock that filings need | Not timed apart |
-| A node that does not lead makes only the key of a timeline's step | 0.5% at scale 10, and 3% of allocation | Not timed apart |
+| Holds that have not been released are looked at twice a second, and not 20 times | 3% at that provider, under a lock that filings need | In the small pools below, 0.29 s fell to 0.12, and 0.41 to 0.24 |
+| A node that does not lead makes only the key of a timeline's step | 0.5% at scale 10, and 3% of allocation | **No gain shown.** In the small nation below the duty took 0.25 s and then 0.35, with the leaders' work |
 | The mesh keeps its frames in pools by size | 110 to 230 MB at that provider | Not measured. A frame now has less than twice its message's room |
 
 **A request for memory that waited for it.** `prefetch.Of(&e.Owner)` first reads `e`, to see that it is not nil. So the search stalled on the very line that it meant to ask for. `prefetch.Part` takes an offset.
 
-**One pool of frames.** Each frame grew to the longest message that it had ever held. A provider's nodes queue thousands of positions of 200 bytes, and those lay in frames of about 100 kB.
+**One pool of frames.** Each frame grew to the longest message that it had ever held. A provider's nodes queue thousands of positions of 200 bytes, and those probably lay in frames of about 100 kB.
+
+## Small pools
+
+The builds before and after ran side by side with one seed, once each, with every node profiled. The machine was starved, so all four runs are void, and each shed tens of thousands of requests or more. No answer was wrong. **They show no gain for a whole node,** which at these sizes is mostly making system calls.
+
+| | Nodes' cores | Largest node, MB | Reading the feed, s | Positions' encoding, s |
+|---|---|---|---|---|
+| `nation --providers 2 --nodes 2 --scale 0.03` | 1.52, and then 1.58 | 453; 459 | 0.38; 0.32 | 0.51; 0.06 |
+| `peak --providers 2 --nodes 1 --scale 3 --writes 1500 --queries 4000 --subscriptions 12000 --events notices` | 1.61; 1.59 | 957; 965 | 2.20; 1.74 | 0.54; 0.03 |
+
+Going by the shares, the changes should save about 2% at scale 10, and 5% at a nation's largest provider.
 
 ## What failed
 
