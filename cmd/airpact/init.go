@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/serve/planning"
 )
 
 func initCommand() *cobra.Command {
@@ -151,13 +152,17 @@ func initCharterCommand() *cobra.Command {
 		Short: "Combine the providers' cards into the first charter",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			id := pool.NewPoolID(name)
+			if planning.IsTestPool(id) {
+				return fmt.Errorf("--name: only a test pool's name may start with %q", planning.PoolName)
+			}
 			cards := make([]charter.Provider, len(paths))
 			for i, path := range paths {
 				if err := node.ReadJSON(path, &cards[i]); err != nil {
 					return err
 				}
 			}
-			first, err := charter.New(pool.NewPoolID(name), roundTrip, cards)
+			first, err := charter.New(id, roundTrip, cards)
 			if err != nil {
 				return err
 			}

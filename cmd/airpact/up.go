@@ -65,7 +65,7 @@ func (f *poolFlags) start(cmd *cobra.Command) (*pool.Pool, error) {
 		return nil, err
 	}
 	cmd.PrintErrf("Resuming the pool in %s.\n", p.Dir)
-	for _, name := range []string{"port", "nodes", "regions", "round-trip", "plain-overlap"} {
+	for _, name := range []string{"port", "nodes", "regions", "round-trip", "plain-overlap", "flight-planning"} {
 		if cmd.Flags().Changed(name) {
 			cmd.PrintErrf("It keeps its own settings: --%s applies to a new pool only.\n", name)
 		}
@@ -105,6 +105,7 @@ A node that dies is not restarted; 'airpact node --dir' starts it again.`,
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().BoolVar(&flags.options.FlightPlanning, "flight-planning", false, "make a pool for InterUSS's test suite, which serves its flight-planning interface")
 	return cmd
 }
 

@@ -13,15 +13,23 @@ import (
 	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
-// addIssuers gives each member a new key for the standard's tokens, as an issuer
+type keyMaker = func() (private []byte, public string, err error)
+
+// oneKey gives every issuer the same new key, since InterUSS's mock USS can trust only one.
+func oneKey() keyMaker {
+	private, public, err := token.NewKey()
+	return func() ([]byte, string, error) { return private, public, err }
+}
+
+// addIssuers gives each member a key for the standard's tokens, as an issuer
 // named after it, and lets its subscribers be notified on loopback, or name any other host and hear nothing.
-func addIssuers(first *charter.Charter, members []*Member) error {
+func addIssuers(first *charter.Charter, members []*Member, newKey keyMaker) error {
 	first.Standard.Issuers, first.Standard.NotificationHosts = make([]charter.Issuer, len(members)), map[string][]string{}
 	var group errgroup.Group
 	for i, m := range members {
 		first.Standard.NotificationHosts[m.ID] = []string{loopback, "localhost", charter.OthersUntold}
 		group.Go(func() error {
-			private, public, err := token.NewKey()
+			private, public, err := newKey()
 			if err != nil {
 				return err
 			}

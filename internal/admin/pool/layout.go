@@ -15,6 +15,8 @@ import (
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
+	"github.com/airpact/airpact/internal/serve/planning"
 )
 
 // DefaultRoundTrip is the round trip that a new pool's charter expects.
@@ -52,6 +54,9 @@ type Options struct {
 	TLS bool
 	// PlainOverlap is the charter's setting for the standard's API.
 	PlainOverlap bool
+	// FlightPlanning makes a pool for InterUSS's test suite, which serves package planning's interface. It gains only that.
+	// It is off because any provider's tokens can then file in a rival's name. See journal/flight-planning-interface.md.
+	FlightPlanning bool
 	// Edit may change the first charter before it is saved.
 	Edit func(*charter.Charter)
 }
@@ -135,12 +140,16 @@ func (o *Options) found(members []*Member) error {
 			return err
 		}
 	}
-	first, err := charter.New(NewPoolID("local"), o.RoundTrip, cards)
+	name, newKey := "local", token.NewKey
+	if o.FlightPlanning {
+		name, newKey = planning.PoolName, oneKey()
+	}
+	first, err := charter.New(NewPoolID(name), o.RoundTrip, cards)
 	if err != nil {
 		return err
 	}
 	first.Authorities = []charter.Authority{{ID: Authority, Name: "Airspace Authority", Provider: cards[0].ID}}
-	if err := addIssuers(first, members); err != nil {
+	if err := addIssuers(first, members, newKey); err != nil {
 		return err
 	}
 	first.Standard.PlainOverlap = o.PlainOverlap

@@ -1,11 +1,12 @@
 package f3548
 
-// This file serves availability, reports, and the calls about versions that test suites make.
+// This file serves availability, reports, and the calls about versions and health that test suites and monitors make.
 
 import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -95,6 +96,32 @@ func (s *Server) systemVersion(_ context.Context, c *call) error {
 
 func (s *Server) pool(_ context.Context, c *call) error {
 	return c.JSON(http.StatusOK, object{"dar_id": s.Registry.Index().Charter().Pool})
+}
+
+// instances lists the charter's nodes. The pool keeps no heartbeats.
+func (s *Server) instances(_ context.Context, c *call) error {
+	var all []object
+	for _, p := range s.Registry.Index().Charter().Providers {
+		for _, n := range p.Nodes {
+			all = append(all, object{"id": n.Name, "public_endpoint": n.URL})
+		}
+	}
+	return c.JSON(http.StatusOK, object{"dss_instances": all})
+}
+
+// globalOptions are settings of InterUSS's database, which a pool's instances must share. None has a counterpart here.
+func globalOptions(_ context.Context, c *call) error {
+	return c.JSON(http.StatusOK, object{"scd_global_lock": false, "scd_hash_lock": false, "time_based_notification_index": false})
+}
+
+// healthy says whether the node's copy of the index is ready, as InterUSS's DSS does of its database.
+func (s *Server) healthy(_ context.Context, c *call) error {
+	if !s.Log.Status().Ready || s.Log.Available() != nil {
+		return refuse(http.StatusServiceUnavailable, "this node is not ready: see /v1/status")
+	}
+	c.Writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, err := io.WriteString(c.Writer, "ok")
+	return err
 }
 
 func validateToken(_ context.Context, c *call) error {

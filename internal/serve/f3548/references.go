@@ -305,13 +305,15 @@ func (s *Server) change(ctx context.Context, c *call, k kind, id index.ID, comma
 	return nil
 }
 
-// findNative is find for the calls in which this node stands in for a native entry's USS.
+// findNative is find for the calls in which this node stands in for the USS of a native entry, or for its guest.
 func (s *Server) findNative(ctx context.Context, c *call, k kind) (*registry.Reference, error) {
 	r, err := s.find(ctx, c, k)
-	if err == nil && !r.IsNative() {
-		return nil, refuse(http.StatusNotFound, "its details are at the uss_base_url of its reference")
+	if err != nil || r.IsNative() {
+		return r, err
+	} else if s.guest != nil && s.guest.Manages(r) {
+		return r, nil
 	}
-	return r, err
+	return nil, refuse(http.StatusNotFound, "its details are at the uss_base_url of its reference")
 }
 
 func (s *Server) details(k kind) handler {

@@ -83,6 +83,7 @@ type Server struct {
 	notebook *notebook
 	learner  *learner
 	turns    *turns.Line
+	guest    Guest
 	// senders has, by provider, the subject that its nodes say they notify as.
 	senders sync.Map
 }
@@ -115,17 +116,21 @@ func New(config Config, to *api.Server) *Server {
 	s.usses, s.notifier, s.learner = newUSSes(s), newNotifier(s), newLearner(s)
 	s.notebook = &notebook{Server: s, unsaved: map[string]*note{}}
 	for pattern, r := range s.routes() {
-		to.Handle(pattern, api.Route{
-			Access: api.Public, Class: r.class, Basisless: true, AnyQuery: true, Fail: s.fail,
-			Serve: func(ctx context.Context, c *api.Call) error {
-				if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
-					s.fail(c, err)
-				}
-				return nil
-			},
-		})
+		s.handle(pattern, r)
 	}
 	return s
+}
+
+func (s *Server) handle(pattern string, r route) {
+	s.api.Handle(pattern, api.Route{
+		Access: api.Public, Class: r.class, Basisless: true, AnyQuery: true, Fail: s.fail,
+		Serve: func(ctx context.Context, c *api.Call) error {
+			if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
+				s.fail(c, err)
+			}
+			return nil
+		},
+	})
 }
 
 // Run takes relayed writes, sends notifications and learns priorities until ctx ends.
@@ -182,12 +187,17 @@ func (s *Server) routes() map[string]route {
 		"GET /uss/v1/operational_intents/{id}":           {s.details(intent), flying, api.Read},
 		"GET /uss/v1/operational_intents/{id}/telemetry": {s.telemetry, []string{token.ConformanceMonitoring}, api.Read},
 		"GET /uss/v1/constraints/{id}":                   {s.details(constraint), constrained, api.Read},
+		intentNews:                                       {s.notified(intent), []string{intent.scope}, api.Read},
+		constraintNews:                                   {s.notified(constraint), []string{constraint.scope}, api.Read},
 		"POST /uss/v1/reports":                           {s.report, anyScope, api.Read},
 
-		"GET /aux/v1/version":        {s.version, nil, api.Read},
-		"GET /aux/v1/validate_oauth": {validateToken, append(anyScope[:5:5], "dss.read.identification_service_areas"), api.Read},
-		"GET /aux/v1/pool":           {s.pool, []string{token.ReadPool}, api.Read},
-		"GET /versions/{system}":     {s.systemVersion, []string{token.ReadVersions}, api.Read},
+		"GET /aux/v1/version":                      {s.version, nil, api.Read},
+		"GET /aux/v1/validate_oauth":               {validateToken, append(anyScope[:5:5], "dss.read.identification_service_areas"), api.Read},
+		"GET /aux/v1/pool":                         {s.pool, []string{token.ReadPool}, api.Read},
+		"GET /aux/v1/pool/dss_instances":           {s.instances, []string{token.ReadPool}, api.Read},
+		"GET /healthy":                             {s.healthy, nil, api.Read},
+		"GET /aux/v1/configuration/global_options": {globalOptions, []string{token.ReadPool}, api.Read},
+		"GET /versions/{system}":                   {s.systemVersion, []string{token.ReadVersions}, api.Read},
 
 		"DELETE " + subscriptions + "/{id}":     {needsVersion, subscribing, api.Read},
 		"DELETE " + subscriptions + "/{id}/{$}": {needsVersion, subscribing, api.Read},
@@ -209,9 +219,9 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if r.scopes == nil {
 		return r.serve(ctx, c)
 	}
-	c.caller, err = s.authenticate(c.Bearer())
+	c.caller, err = s.authenticate(c)
 	if errors.Is(err, errTimeInDoubt) && s.Proposer.AwaitPresent(ctx) == nil { // A node that has just started soon learns the time.
-		c.caller, err = s.authenticate(c.Bearer())
+		c.caller, err = s.authenticate(c)
 	}
 	if err != nil {
 		return err
@@ -256,7 +266,8 @@ func (s *Server) expiryTime() time.Time {
 
 var errTimeInDoubt = refuse(http.StatusServiceUnavailable, "this node's clock and the pool's differ, so it cannot tell whether the access token has expired")
 
-func (s *Server) authenticate(bearer string) (*token.Caller, error) {
+func (s *Server) authenticate(c *call) (*token.Caller, error) {
+	bearer := c.Bearer()
 	if bearer == "" {
 		return nil, refuse(http.StatusUnauthorized, `send an access token, as "Authorization: Bearer TOKEN"`)
 	}
@@ -278,7 +289,8 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 		}
 		return nil, refuse(http.StatusUnauthorized, "the access token is no good: %v", err)
 	}
-	if name := caller.Subject; !issuers.IsName(name) || len(name) > registry.MaxNameBytes || strings.HasPrefix(name, registry.NativeManager) {
+	isReserved := strings.HasPrefix(caller.Subject, registry.NativeManager) && !c.isNotification() // Nodes notify under such names.
+	if name := caller.Subject; !issuers.IsName(name) || len(name) > registry.MaxNameBytes || isReserved {
 		return nil, refuse(http.StatusUnauthorized, "the access token's sub needs 1 to %d bytes of valid Unicode, and may not start with %q",
 			registry.MaxNameBytes, registry.NativeManager)
 	}
