@@ -230,6 +230,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [standard-notifications](standard-notifications.md) | Which node sends notifications, and for how long | In force |
 | [standard-priorities](standard-priorities.md) | Learning an intent's priority from unmodified software | In force |
 | [standard-one-moment](standard-one-moment.md) | A search of references shows one moment | In force |
+| [flight-planning-interface](flight-planning-interface.md) | Letting InterUSS's suite judge a provider, on a test pool only | In force |
 | [standard-field](standard-field.md) | What real software expects of the API, tokens and HTTP | In force |
 | [turns-at-a-hub](turns-at-a-hub.md) | Clients whose keys keep going stale take turns | In force |
 | [remote-id](remote-id.md) | Remote ID beside the index | Lost |
