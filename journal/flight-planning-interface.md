@@ -39,7 +39,7 @@ Only `airpact up --flight-planning` makes one. Its providers share one issuer ke
 
 The supporting scenarios passed in every run. Details were given in 11 ms at the 95th percentile, on a busy machine.
 
-- **The warnings.** In `ConflictHigherPriority` an airborne flight asks for more sky inside a higher one's, and the index lets it keep an overlap but not enlarge it. In `DownUSS` the down manager's intent still blocks. Both are promises, and stay.
+- **The warnings.** In `ConflictHigherPriority` an airborne flight asks for more sky inside a higher one's, and the index lets it keep an overlap but not enlarge it. The suite counts each end time from the moment of the request, so the overlap would grow only in time, by 0.16 s in the run that we read. In `DownUSS` the down manager's intent still blocks. Both are promises, and stay.
 - **The failures** are all charged to the mock, which reports any 409 as `Failed`. It meets the same two refusals. It also declares no priority, so it cannot go over Airpact's flight, nor over its own without `plain_overlap`.
 - **Less was tested than the counts suggest.** The planner declines off-nominal states, which the suite allows, so all four runs of `ConflictEqualPriorityNotPermitted` end before their last case.
 
