@@ -261,6 +261,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | Page | Subject | Status |
 |---|---|---|
 | [rounds-in-series](rounds-in-series.md) | Taking the book's rounds out of a clearance's way | In force |
+| [a-siblings-basis](a-siblings-basis.md) | A write that is ahead of its node waits for the entry, and not for a read round | In force |
 | [write-path](write-path.md) | The write path under heavy and contended load | In force |
 | [cost-of-a-write](cost-of-a-write.md) | What every node repeats for a write or a report | In force, but for its early feed: see [three-reverted-changes](three-reverted-changes.md) |
 | [cost-of-a-query](cost-of-a-query.md) | What a query costs its node | In force |

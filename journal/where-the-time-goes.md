@@ -136,7 +136,7 @@ These runs took turns on a machine of 32 cores that ran nothing else, for 62 s e
 | 9cb0c391 | 72.3, 59.7, 60.9 | 51.0, 41.5, 42.1 | 13.3, 12.5, 12.6 | 501, 449, 486 | 45, 3, 7 |
 | 603bc9e5 | 63.8, 63.3, 61.2 | 44.6, 43.0, 41.1 | 13.2, 13.2, 12.4 | 515, 509, 478 | 36, 37, 9 |
 
-So the work on scale changed nothing that these runs can show at the peak, and the targets of 60 ms, 10 cores and 400 MB are missed. The slowest 1% of filings waited 8 ms on average for the pool beyond their own write. That fits about one in four of them taking a read round first. Which filings do so has not been traced.
+So the work on scale changed nothing that these runs can show at the peak, and the targets of 60 ms, 10 cores and 400 MB are missed. The slowest 1% of filings waited 8 ms on average for the pool beyond their own write. That fits about one in four of them taking a read round first. They were [those that stated a sibling's basis](a-siblings-basis.md).
 
 ## How much of a nation is carried, and what does its leader do?
 
