@@ -321,6 +321,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [audit-of-the-manual-and-the-leads](audit-of-the-manual-and-the-leads.md) | Is each contradiction and lead settled? | Record |
 | [reference-for-newcomers](reference-for-newcomers.md) | What belongs in the reference to the API? | In force |
 | [last-check-of-v0.5.0](last-check-of-v0.5.0.md) | The last check of v0.5.0 | Record |
+| [last-check](last-check.md) | The check of the promises with zones, gateways, shipped backups and forks | Record |
 | [testing-the-fast-paths](testing-the-fast-paths.md) | A second tester tries routine reports, binary events and reads from memory, and traces a stall | Record |
 | [leads-that-showed-no-bug](leads-that-showed-no-bug.md) | Leads that led to no change | Record |
 | [scripts-whose-set-up-changed](scripts-whose-set-up-changed.md) | Scripts that first showed a bug, and no longer run as they are | Record |
