@@ -112,6 +112,19 @@ Each fault has a test in `index/registered_pads_ways_test.go` that failed.
 
 A survey of some hundreds of volumes that lies on more than one side of many pads can still run out of work, and is then refused. A drone in the air cannot prolong its work over a new pad by much without a priority.
 
+## What a third tester found
+
+Both faults are in a city that two regions share, at a site that its user has booked flights from but has not registered. Each has a test in the same file that failed.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A rival registered a pad on the site, and the next order got 409 | Use counted only if one polygon of the user's region held the whole pad. A pad across the seam of two polygons, or just over the border, was held by none | Use counts if the user's region touches the pad. Regions that tile never do, since a pad lies clear of its own border |
+| A rival stood 30 pads in two storeys round the site, 320 m out. Registering the site afterwards removed none | Use counted only within 200 m, and the half of the ways guards only registered pads | A take-off or landing in the box round the new pad's hub counts too. A ring with no gap of 200 m is one hub, so its box holds the site |
+
+Adding up the ways to each used site was not built. It would cost a sum for every flight within 2 km, in the ordered step. The box costs one search of at most 2.3 km², and only where regions overlap. Sites at registered pads are left out of the box's rule, or a hub with guests could never grow. The price is that a rival who shares the city can hold up a ring of pads by booking its middle, as it already could by booking the rim.
+
+A site with no flights in the next six hours can still be ringed before it is registered.
+
 ## Left out
 
 The first version kept a private reason with each priority, as a second line of the flight's details. It was not carried over, since `details` can hold one. Its operators' groups were a field of each caller. They are now read from the book only when a plan enters a pad that has a group, so callers can still be compared.

@@ -35,3 +35,9 @@ While nobody has terms, a write looks at no region.
 ## The gate
 
 The first version had no gate, and lost a handoff in an upgrade, since each node had worked out a flight's legs by the old rule and kept them. A gate is a new charter, and nodes work out legs again at each of those. An amendment with `more_polygons` cannot be decoded before the gate, as the last release could not decode it.
+
+## What a second tester found
+
+A pool of five providers with 256 polygons each was tried over HTTP. Most polygons were drawn at random in one square degree, so they overlapped, and one crossed the antimeridian. At 666 places, terms, emergencies, legs and the right to a pad all matched a separate geometry library. Fourteen bad files were each refused by name, and left no pool.
+
+Seams were the weak place. [A pad across one could take a rival's site](no-rival-grounds-a-provider.md#what-a-third-tester-found), which is fixed. And if two of a provider's polygons only touch, a volume across their seam lies in neither, so an overlapping rival's terms refuse it. That errs towards closed, and needs the union of polygons to cure. The manual says to draw a city as one polygon.

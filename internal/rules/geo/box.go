@@ -38,6 +38,13 @@ func (b Box) Union(c Box) Box {
 	return u
 }
 
+// Corners returns the outline of a box that is well short of half a turn wide.
+func (b Box) Corners() []LngLat {
+	west, east := float64(int32(b.West))/stepsPerDegree, float64(int32(b.West+b.Width))/stepsPerDegree
+	south, north := float64(b.South)/stepsPerDegree, float64(b.North)/stepsPerDegree
+	return []LngLat{{west, south}, {east, south}, {east, north}, {west, north}}
+}
+
 func steps(degrees float64) int64 { return int64(mul(degrees, stepsPerDegree)) }
 
 // BoxAt returns a box that holds a valid position.

@@ -39,7 +39,8 @@ func (s *state) admitPad(pad, was *Pad, others *padRegister) *Verdict {
 	if near := others.find(around.Box(0), nil, isTooNear); near != nil {
 		return because(WrongState, "it is within %d m of pad %s of %s: ask to be a guest there, or move it", PadGapM, near.ID, near.Owner)
 	}
-	if !hubOf(pad, own).Fits(MaxHubM) {
+	hub := hubOf(pad, own)
+	if !hub.Fits(MaxHubM) {
 		return because(WrongState, "it would make a row of pads over %d m across: leave a gap of %d m for others to pass", MaxHubM, PadGapM)
 	}
 	if hemmed := others.hemmedBy(pad, own); hemmed != nil {
@@ -48,8 +49,8 @@ func (s *state) admitPad(pad, was *Pad, others *padRegister) *Verdict {
 	if was != nil && geo.SameOutline(was.Space, 0, pad.Space, 0) {
 		return nil
 	}
-	if user := s.rivalAtSite(pad, around); user != "" {
-		return because(WrongState, "flights of %s begin or end within %d m, and its region holds the place too: move the pad", user, PadGapM)
+	if user := s.rivalAtSite(pad, around, hub, others); user != "" {
+		return because(WrongState, "flights of %s begin or end within %d m or amid your pads, and its region has the place too: move the pad", user, PadGapM)
 	}
 	return nil
 }
@@ -99,18 +100,35 @@ func (g *padRegister) hemmedBy(pad *Pad, own []*Pad) *Pad {
 	})
 }
 
-// rivalAtSite returns a provider that a pad would shut out of a site that it uses, or "". Only one whose region holds
-// the place counts. Any other could otherwise keep a provider from its own hub, by booking a flight there.
+// rivalAtSite returns a provider that a pad would shut out of a site that it uses, or "". Only one whose region touches
+// the pad counts. Any other could otherwise keep a provider from its own hub, by booking a flight there.
 // A guest counts too, since it can be struck off later.
-func (s *state) rivalAtSite(pad *Pad, around *geo.Plan) string {
+//
+// Pads could also shut a site in from further off, as a ring. A ring with no gap to fly through is one hub, whose box
+// holds the site. So a site in that box counts as well, unless it is at a registered pad, whose ways hemmedBy guards.
+func (s *state) rivalAtSite(pad *Pad, around *geo.Plan, hub geo.Box, others *padRegister) string {
 	r := s.rules.Load()
-	sharers := slices.DeleteFunc(slices.Clone(r.regionIDs), func(id string) bool { return id == pad.Owner || !r.regions.Holds(id, pad.Space, 0) })
+	var sharers []string
+	for ordinal, id := range r.regionIDs {
+		if id != pad.Owner && r.regions.MayTouch(ordinal, pad.Space, 0, unmetered()) {
+			sharers = append(sharers, id)
+		}
+	}
 	if len(sharers) == 0 {
 		return ""
 	}
-	v := &survey{request: request{purpose: forListing, asked: around}}
+	amid := around.Volume(0)
+	amid.Center, amid.RadiusM, amid.Polygon = geo.LngLat{}, 0, hub.Corners()
+	searched, err := geo.NewPlan([]geo.Volume{around.Volume(0), amid})
+	if err != nil { // A box round a pole is no polygon.
+		searched = around
+	}
+	v := &survey{request: request{purpose: forListing, asked: searched}}
 	for _, e := range v.read(s, unmetered()).entries(geo.Always) {
-		isThere := func(i int, _ bool) bool { return geo.OutlinesOverlap(e.Plan, i, around, 0) }
+		isThere := func(i int, _ bool) bool {
+			isAt := func(p *Pad) bool { return geo.OutlinesOverlap(e.Plan, i, p.Space, 0) }
+			return geo.OutlinesOverlap(e.Plan, i, around, 0) || hub.Meets(e.Plan.Box(i)) && others.find(e.Plan.Box(i), nil, isAt) == nil
+		}
 		if e.Kind == Reservation && slices.Contains(sharers, e.Owner) && findPad(e.Plan, isThere) != 0 {
 			return e.Owner
 		}

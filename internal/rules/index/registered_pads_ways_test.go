@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -236,6 +237,56 @@ func TestPadsMakeNoFenceAndTakeNoRivalsSite(t *testing.T) {
 	p.putPad(Created, "c", padAt("under its way", cityX+1500, 1000))
 	p.file("b", flight("in a region that is not its own", disc(5000, 5000, 30, 0, hour)))
 	p.putPad(Created, "a", padAt("at home", 5000, 5000))
+}
+
+// In a city that b and c share, b flies from a site that it has not registered.
+func TestPadsTakeNoSiteAtTheEdgeOfARivalsPolygon(t *testing.T) {
+	const seamX, borderX = farCity + 15_000, farCity + 20_000
+	p := newPool(t, sharedCity, func(c *charter.Charter) {
+		c.Providers[1].MorePolygons = [][][2]float64{
+			outlineOf(rectangle(farCity, 0, 15_000, 20_000, 0, 1)), outlineOf(rectangle(seamX, 0, 5000, 20_000, 0, 1)),
+		}
+	})
+	for name, edgeX := range map[string]float64{"seam": seamX, "border": borderX} {
+		p.file("b", flight(name, disc(edgeX-40, 1000, 30, hour, 2*hour)))
+		require.Contains(t, p.putPad(WrongState, "c", padAt(name, edgeX-10, 1000)).Reason, "flights of b")
+	}
+	p.putPad(Created, "c", padAt("outside the region of b", borderX+100, 1000))
+}
+
+func TestPadsRingNoSiteThatARivalUses(t *testing.T) {
+	const cityX = farCity + 15_000
+	ring := func(p pool) (registered int) {
+		for k := range 24 {
+			xM, yM := onRing(float64(k)/2, 300)
+			p.state.Load().accounts["c"].tolls = tolls{}
+			if p.send("c", &PutPad{Basis: p.Seq(), Pad: padAt(k, xM-hubX+cityX, yM, "a")}).Outcome == Created {
+				registered++
+			}
+		}
+		return registered
+	}
+	fromTheMiddle := flight("from the middle", disc(cityX, hubY, 30, hour, 2*hour))
+
+	p := newPool(t, sharedCity)
+	p.file("b", fromTheMiddle)
+	ring(p)
+	hasGap := false
+	for k := range 48 {
+		xM, yM := onRing(float64(k)/4, 300)
+		hasGap = hasGap || p.Check("b", flight("passing", disc(xM-hubX+cityX, yM, 80, 0, minute))).Outcome == Done
+	}
+	require.True(t, hasGap)
+
+	p = newPool(t, sharedCity)
+	p.file("a", fromTheMiddle)
+	require.Equal(t, 24, ring(p), "the city is not in the region of a")
+
+	p = newPool(t, sharedCity)
+	require.Equal(t, 24, ring(p))
+	p.putPad(Done, "c", padAt(0, cityX+300, hubY, "b"))
+	p.file("b", flight("as a guest", disc(cityX+300, hubY, 5, hour, 2*hour)))
+	p.putPad(Created, "c", padAt("one more", cityX-400, hubY))
 }
 
 func TestAPadMayBeRegisteredBeforeAnyClockIsReadAndAtTheEndsOfTheMap(t *testing.T) {
