@@ -16,6 +16,17 @@ Only the last was built here.
 
 The search proposes, and the index's dry run decides, so the offer needs no copy of the rule. It walks out on 32 headings, and tries the 16 shortest and then a landing. It runs only in a read of one flight whose drone the index finds trapped, so other reads pay one test of the flags.
 
+## What a second tester found
+
+Sixty drones that were caught at random each got an exit within 10% of the shortest, or one round a rival's flight, and took it. Two offers were unsafe, and `detour/exit_test.go` has a test of each that failed.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A drone 4 m above its pad was sent 350 m at that height | The check of height knew only tiles and the route's options. A mission's home is in its file, and a line's pad is its first point | With neither, it goes by the nearest pad that the route rises from or comes down on |
+| An exit led through the mission's own exclusion fence | Only detours looked at fences | Both use one test. An exit's path has no margin, or a drone beside a fence could only land |
+
+A flight that was filed as volumes says nothing of the ground, so without tiles its exit can still be low.
+
 ## What is left
 
 - An exit is level and straight. One that must climb over another flight, or turn, is not found, and the drone is offered a landing.

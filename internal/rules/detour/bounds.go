@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route"
+	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
 // MaxAvoided is the most areas that a request may name.
@@ -63,26 +64,31 @@ type fence struct {
 	slackM float64
 }
 
-func fencesOf(c *route.Course) (fences []fence) {
-	for _, f := range c.Fences {
-		sh := shapeOf(&f.Volume, c.Chart)
+func fencesOf(own []mission.Fence, chart *route.Chart) (fences []fence) {
+	for _, f := range own {
+		sh := shapeOf(&f.Volume, chart)
 		sizeM := max(sh.box.east-sh.box.west, sh.box.north-sh.box.south)
 		fences = append(fences, fence{sh, f.Inside, fenceSlackM + fenceError*sizeM})
 	}
 	return fences
 }
 
+// isKeptBy reports whether a slice is wholly on the right side of the fence, and how many edges and runs it looked at.
+func (f *fence) isKeptBy(slice *route.Slice) (isKept bool, steps int) {
+	p := probeOf(slice, f.slackM)
+	if f.inside {
+		return p.within(f.shape)
+	}
+	meets, steps := p.meets(f.shape)
+	return !meets, steps
+}
+
 // keepsFences reports whether the slices that were last flown stay inside every fence that is to be stayed in, and outside the others.
 func (s *search) keepsFences() bool {
 	for _, f := range s.fences {
 		for k := range s.slices {
-			p := probeOf(&s.slices[k], f.slackM)
-			test := p.meets
-			if f.inside {
-				test = p.within
-			}
-			is, steps := test(f.shape)
-			if s.sky.work.spend(glanceWork + edgeWork*steps); is != f.inside {
+			isKept, steps := f.isKeptBy(&s.slices[k])
+			if s.sky.work.spend(glanceWork + edgeWork*steps); !isKept {
 				return false
 			}
 		}

@@ -55,7 +55,11 @@ type WayOut struct {
 // It finds no more exits once m is over.
 func (c *Caught) WaysOut(m *geo.Meter) iter.Seq[*WayOut] {
 	return func(yield func(*WayOut) bool) {
-		if c.Route != nil && !route.Hovers((*route.Request)(c.Route), c.Terrain) {
+		bounds := route.Bounds{Hovers: true}
+		if c.Route != nil {
+			bounds = route.BoundsOf((*route.Request)(c.Route), c.Terrain)
+		}
+		if !bounds.Hovers {
 			return
 		}
 		own := cmp.Or(c.Route, new(client.Route))
@@ -67,7 +71,10 @@ func (c *Caught) WaysOut(m *geo.Meter) iter.Seq[*WayOut] {
 			Above: client.AboveEllipsoid, Depart: c.Now.Truncate(time.Second), TakesOff: new(false),
 			SpeedMS: cmp.Or(own.SpeedMS, new(usualSpeedMS)), ClimbMS: cmp.Or(own.DescentMS, new(usualDescentMS)), DescentMS: own.DescentMS,
 		}
-		ends := slices.DeleteFunc(c.exitEnds(chart, m), func(end r2.Point) bool { return !c.clearsGround(&site, chart, end) })
+		fences := fencesOf(bounds.Fences, chart)
+		ends := slices.DeleteFunc(c.exitEnds(chart, m), func(end r2.Point) bool {
+			return bounds.HasOddFence || !exitKeeps(fences, end) || !c.clearsGround(&site, &bounds, chart, end)
+		})
 		for _, end := range ends[:min(len(ends), mostExits)] {
 			exit, at := line, chart.Position(end)
 			exit.Waypoints, exit.Lands = [][]float64{here, {at.Lng, at.Lat, c.AltitudeM}}, new(false)
@@ -124,15 +131,33 @@ func (c *Caught) exitEnds(chart *route.Chart, m *geo.Meter) (ends []r2.Point) {
 	return ends
 }
 
-// clearsGround reports whether a level flight to a place is high enough over the ground, or else over the take-off, if either is known.
-func (c *Caught) clearsGround(site *heights.Site, chart *route.Chart, end r2.Point) bool {
+// exitKeeps reports whether the way to a place, and a hover there, keep a mission's fences. The way
+// has no margin, since a drone that is caught close by a fence must still be able to fly away from it.
+func exitKeeps(fences []fence, end r2.Point) bool {
+	for _, f := range fences {
+		for _, part := range []route.Slice{{B: end}, {A: end, B: end, ReachM: route.DefaultMarginM}} {
+			if isKept, _ := f.isKeptBy(&part); !isKept {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// clearsGround reports whether a level flight to a place is high enough over the ground. If that is
+// unknown, it goes by the take-off's elevation, or else by the route's nearest pad, if there is either.
+func (c *Caught) clearsGround(site *heights.Site, bounds *route.Bounds, chart *route.Chart, end r2.Point) bool {
 	const stepM = 100
 	steps := math.Ceil(end.Norm() / stepM)
+	padM, hasPad := bounds.NearestPadM(c.At)
 	for k := 0.5; k < steps; k++ {
 		under := &geo.Volume{Center: chart.Position(end.Mul(k / steps)), RadiusM: stepM/2 + route.DefaultMarginM}
 		level, lacking := site.Level(client.AboveGround, under)
 		if lacking != "" {
 			level, lacking = site.Level(client.AboveTakeoff, under)
+		}
+		if lacking != "" && hasPad {
+			level.HighM, lacking = padM, ""
 		}
 		if lacking == "" && c.AltitudeM-level.HighM < route.LowestCruiseM {
 			return false
