@@ -171,16 +171,8 @@ func (c *Core) backlogged() bool {
 // would turn a short backlog into a lasting one.
 const PrepareAheadBytes = 1 << 20
 
-// leaderAheadBytes is the same for a leader, whose lanes wait for it to prepare (order_share.go). It is about
-// a second of a nation's log, so a garbage collection that slows the leader's machine holds up nobody else.
-const leaderAheadBytes = 8 << 20
-
 func (c *Core) prepare(entries ...*ledger.Entry) {
-	ahead := PrepareAheadBytes
-	if len(c.order.intake.lanes) > 0 && c.leading() {
-		ahead = leaderAheadBytes
-	}
-	if c.log.bytesAfter(c.view.Applied.Index) <= ahead+sizeBytes(entries) {
+	if c.log.bytesAfter(c.view.Applied.Index) <= PrepareAheadBytes+sizeBytes(entries) {
 		c.out.Prepare = append(c.out.Prepare, entries...)
 	}
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -24,12 +23,12 @@ func (m *machine) Work(prepared any) time.Duration {
 }
 
 // submitCostly submits an ordinary command that takes so much work.
-func (n *node) submitCostly(work time.Duration, padding ...byte) *fate {
+func (n *node) submitCostly(work time.Duration) *fate {
 	w := n.w
 	f, number := &fate{party: n.party, sentAt: w.now}, uint64(len(w.judge.commands))
 	w.judge.commands, w.costs[number] = append(w.judge.commands, f), work
 	data := append(binary.BigEndian.AppendUint64(nil, number), index.Encode(&index.Clock{Now: firstMicros})...)
-	n.do(func(c *core.Core) { require.NoError(w.t, c.Submit(append(data, padding...), core.Ordinary, f)) })
+	n.do(func(c *core.Core) { require.NoError(w.t, c.Submit(data, core.Ordinary, f)) })
 	return f
 }
 
@@ -113,32 +112,4 @@ func TestNodesThatWaitInTheirProvidersLaneWasteNothing(t *testing.T) {
 			require.Same(t, leader, w.leader())
 		})
 	}
-}
-
-// A garbage collection slows the leader's machine for a good part of a second. The other nodes apply the log for themselves.
-func TestALeaderWhoseMachineLagsHoldsUpNoOtherProvider(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
-	w.costs = map[uint64]time.Duration{}
-	w.startAll()
-	w.requireSeated(10 * time.Second)
-	w.requireProgress(5*time.Second, w.all)
-	leader, busy := w.leader(), w.followers()[0]
-	leader.preparesAll, leader.applies = true, func(*ledger.Outcome) { leader.taskTakes = 0 }
-	var all []*fate
-	for step := range 300 { // The log takes 2,000 commands and 6 MB a second, as a nation's does.
-		if step >= 100 && step < 105 {
-			leader.taskTakes = 600 * time.Millisecond
-		}
-		for range 10 {
-			all = append(all, busy.submitCostly(0, make([]byte, 3000)...))
-		}
-		w.run(5 * time.Millisecond)
-	}
-	w.run(2 * time.Second)
-	byWait := func(a, b *fate) int { return cmp.Compare(a.took, b.took) }
-	t.Log("the longest wait is", slices.MaxFunc(all, byWait).took)
-	require.Positive(t, slices.MinFunc(all, byWait).took)
-	require.Less(t, slices.MaxFunc(all, byWait).took, 150*time.Millisecond)
-	require.Same(t, leader, w.leader())
 }
