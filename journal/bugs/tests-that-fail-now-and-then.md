@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-**Found by.** CI, which failed for the first. The rest came from running each test many times, on 1 to 32 threads, on a machine with a load of 60 to 190. Simulated time does not fix the order of goroutines within one instant, so 30 passes say little of a test that fails once in 150. None was a fault of the product.
+**Found by.** CI, which failed for the first. The rest came from running each test many times, on 1 to 32 threads, on a machine with a load of 60 to 190. Simulated time does not fix the order of goroutines within one instant, so 30 passes say little of a test that fails once in 150. Those in the table were faults of the tests.
 
 | Test | How often | Cause | Fix |
 |---|---|---|---|
@@ -8,9 +8,13 @@
 | `TestAReceiverHearsOfAnUndoneFilingThatWasNeverAnswered` | 4 in 600 | The commit came at the instant of the webhook's turn. If the webhook recorded the flight first, the filing had nothing to wait for, and was rightly answered | The commit comes 50 ms later. It passed 1,200 times |
 | `TestPodsKeepWhatTheirSecretsHaveNotHeardOf` | 1 in 4, at first | A seat refuses old disks in two ways. It waits if it has applied all its log. Otherwise it applies the rest, and then halts. The test knew only the first one's words | It takes either, and still demands that no pod is ready. With the first way switched off, it passed 4 times |
 
+**A fault of the product, still open.** `TestABusierBranchDoesNotPassForWhatFollowedAnUndoneChange` fails about once in 7,000 runs. A flight remembers two bytes of each of its last eight tokens, and tokens are random. If an undone token begins like one of them, the winning branch's version seems to follow from it, and the flight is not flagged. All seven failures whose tokens we printed had such a match. Longer forebears would change the stored entry and the state's hash, so they need a pool version. It is the known issue `AnUndoneTokenPassesForAForebear`, and the first test is unchanged.
+
 **Left as they are.** These tests use real time, and each failed once, when its process had only idle processors and got none for over a second. CI runs neither in that way.
 
 - `TestNodesSeeTheSameTriesAsFromTheGoClient`: a client shuns a failed node for a second, which passed between two calls.
 - `TestADetourGoesRoundPads`: a search passed its limit of 2 s.
+
+`TestPickedRangesNeverOverlapThoughNothingListens` cannot run more than about four times in one process, since each run claims 200 of the 1,400 blocks of ports until the process ends.
 
 `TestChaosAsZonesAreLost` once failed for an import that got 503 after 5.13 s ([switching-editions](../switching-editions.md)). The manual lets any import take over 5 s, and the fault runs let only one that succeeds. To fail, an import must have spent a second on its earlier steps, and then lose its pool for the whole of the next. A run makes about ten imports, and three runs at a load of 65 to 190 passed. The check is unchanged.
