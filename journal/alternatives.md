@@ -8,7 +8,7 @@ Each plan has its own survey, and one meter pays for all. All are first tried at
 
 `index.TestAChoiceIsTheBestOfItsPlansWheneverItWasPrepared` compares each choice with trying every plan alone, on a copy that prepares late and one that prepares early.
 
-At 600 an hour (`traffic.TestAHubClearsEachOrderInOneCommit`, seed 1), none of 1,203 orders was refused or costly, and the median delay was 10 s. No order was costly at the capacity of any of the nine layouts in `docs/guides/hubs.md`, on seeds 201 to 203.
+At 600 an hour (`traffic.TestAHubClearsEachOrderInOneCommit`, seed 1), none of 1,203 orders was refused or costly, and the median delay was 10 s. No order was costly at the capacity of any of the nine layouts in [hub-windows](hub-windows.md#what-some-layouts-carry), on seeds 201 to 203.
 
 ## On the wire
 

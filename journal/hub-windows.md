@@ -108,3 +108,22 @@ A gap that the pad's volume fits and no flight can use holds the range back, and
 On the slower of two machines, a rush raised everyone's p99 to about 200 ms, and the generator ran 50 ms late. Six hundred requests at once open hundreds of connections. A test program showed that Linux holds up a new socket for 14 to 36 ms each time that it doubles a process's table of files, and Go makes that call without giving up its processor. Nodes and the generator now grow the table when they start (a9f8bb9).
 
 That was not the whole cause. The only later run on that machine while its host was quiet still gave 114 ms, with the generator 27 ms late. The next guess, untested, is that 15 nodes and the generator simply fill the machine for the length of the rush. On the faster machine the p99 is 4 ms.
+
+## What some layouts carry
+
+Each row changes one thing in the first.
+
+| Layout | Round trips an hour |
+|---|---|
+| 24 pads on a ring of radius 300 m. Each order is a timetable, and offers three pads and three pairs of layers, with margins of 10 m, 5 m, 10 s and 3% | 591 |
+| Missions for ArduPilot, as in [the guide](../docs/guides/hubs.md#an-order) | 251 |
+| Five pads offered | 650 |
+| One pair of layers | 537 |
+| One pad and one pair of layers offered, so no alternatives | 188 |
+| The default margins of 30 m, 10 m, 30 s and 10% | 141 |
+| 48 pads, radius 600 m | 1,300 |
+| 12 pads, radius 150 m | 295 |
+| 6 pads, radius 75 m | 148 |
+| One pad | 17 |
+
+Orders come at random, for customers 1 to 5 km away on any bearing. Each flies at 20 m/s, climbs at 3 m/s, stops for 40 s, and will wait ten minutes. The capacity is the highest rate, in steps of a tenth, at which three runs of two hours in an empty sky refused no order and had median delays within 45 s. To repeat it, run `AIRPACT_LONG=1 go test ./internal/rig/sim/traffic -run CompareLayouts -v`. `airpact bench deliveries` flies the first layout at 600 an hour, which is just over that capacity, in a whole pool, [among other traffic](../docs/reference/benchmarks.md).

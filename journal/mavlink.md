@@ -59,3 +59,11 @@ Both were replayed by their own timestamps through the part that works out repor
 
 - `examples/flight_replay/flight.tlog` of dronekit/dronekit-python is 17 minutes of an ArduCopter in 2015, with no landed state. Of 2,833 positions, 1,265 were airborne, 1,326 on the ground and 242 skipped, among them the first minute's with no fix. Reports resumed within half a second of the end of a break in the link. After three landings the heartbeat was disarmed but `ground` was not reported, because the autopilot said "critical" and not "standby". That errs the safe way, and stays.
 - `src/assets/vtol.tlog` of ArduPilot/UAVLogViewer has an autopilot whose clock is 15 to 20 s behind its recorder's. All 807 positions were skipped, with the warning about the clock. With the first difference taken out, 685 were airborne and 115 on the ground, and it counted as parked 5 s after it disarmed.
+
+## Thresholds that the guide leaves out
+
+The command asks the autopilot, which must be component 1, for each of those four messages that comes less often than every 2 s. It skips a position that is over 10 s old, or that comes while neither satellite receiver has a 3D fix. A drone counts as airborne unless its autopilot has said otherwise in the last 3 s. So does an armed drone that rises 5 m or moves 30 m, whatever it says. If its fix leaps by over 200 m in the air, reports pause for about 4 s, to rule out a second drone with the same id. They pause for 3 s if it shifts by over 2 m in a hover.
+
+Where a flying drone's instruments disagree, each place is reported under [its own source](../docs/reference/flights.md). That is so for a receiver that is over 10 m above or below the estimate, or over 30 m beside it. It is also so for a receiver whose sea level is over 30 m from the built-in one, or has the wrong sign.
+
+Reports that may be another drone's get a new source: after a reboot, after 10 s unreported in the air, after a leap of over 50 m, and after a pause in which two drones were heard. Each start of the command takes one too. A drone that was in the air then keeps a hazard at its old place for up to ten minutes, or until you end the flight. Before pool version 6 sources are ignored, so a second drone with the same system id can free the first one's place. Give each drone its own id.

@@ -40,3 +40,7 @@ A profile of 15 nodes at the peak, with the kernel, gave 0.9 of 13.1 cores to Go
 A sync now keeps its processor until it ends. With three processors that cost about 2 ms at the p99, so a node adds one. [cost-of-a-second.md](cost-of-a-second.md) has the runs. A node therefore no longer follows a container's limit if that changes while it runs.
 
 **The wrong guess** was that the monitor made a third of the 83,000 thread switches a second. They fell only to between 73,000 and 79,000. Of those that were then sampled, 37% were waits inside syncs, 39% the scheduler's sleeps and 14% preemptions.
+
+## What a node tunes by itself
+
+A node tunes its own garbage collection: a large and busy one keeps more garbage, up to about half of what it holds, so as to collect less often. On Linux 6.1 or later it moves a heap that stays large to huge pages. Setting `GOGC` turns off both, and `GODEBUG=disablethp=1` the second. The nodes of a local pool each use their share of the processors, unless `GOMAXPROCS` is set. On Linux, a build without cgo, as a release is, slows the Go runtime's monitor thread and adds one to `GOMAXPROCS`, unless that is 1. Restart such a node after changing its container's processor limit.

@@ -55,3 +55,36 @@ On real processes, on a busy machine, `TestOutagesEndUnaided` took 0.4 to 3.2 s 
 - Three seats that die together, and a seat's machine that stays down after a power cut, still wait. Under today's budget they must: `ANY_NODE` shows the loss.
 - The book drops a retired node only after the charter does. A power cut in between stops that provider until a node of that name is added. Dropping it first would strand a listed node if the retirement then failed, since the book's roster takes its version from the charter. This was [closed later](safety-corners.md).
 - With one seat vacant and a second provider down, two seats that did not reboot meet every majority. The third could then return after a crash too. That is not modelled or built.
+
+## Details that the runbook leaves out
+
+A seat that has rebooted cannot tell its disk from an old copy. If the pool has a leader, the seat just catches up. If not, it must first hear from every node that could know better. These outages end by themselves:
+
+| Outage | How it ends |
+|---|---|
+| Power fails everywhere | The pool serves once every node has started. It waits only 2 s for the mirrors of any one provider |
+| A provider restarts within three minutes, and finds two others down | It still has its seat, and the three resume |
+| One provider is long gone, and the others lose power | In a pool of five or more, the others *vacate* a seat that is silent for three minutes. They then recover without it |
+| One provider is down, and two seats reboot cleanly together | They hand over to siblings, or their siblings vouch for them afterwards |
+| Two providers are down, and a third's seat reboots cleanly | The pool stops until the seat is back, and its siblings vouch for it. It needs two siblings or more, all of which keep running, and the charter must not change meanwhile |
+| Power fails just after a provider's removal, or a retirement whose seat had not yet moved | The others go on without that seat, once every other node has started |
+| One of your three nodes stays down, and one or both of the others reboot | They serve 2 s after they have started, on [the pool's word](../docs/design/holders.md) |
+| Power fails while a node is being retired | Start that node with the others, and run `retire-node` again |
+
+Only one seat is vacant at a time, and it counts as one that is down. Its provider takes it back by itself, but **only while three of the other four vote**, or all four under `certified_only`. `--trust-disk` does not override that. If two of the four are down, start one with its own disk, or both from the copies of their folders with empty `data/`.
+
+These outages wait, because a missing node may hold the only copy of a clearance or of a seat's move:
+
+| Outage | What to do |
+|---|---|
+| Three seats have all lost their disks, or entries from them | Start every node, and then restart one of the three with `airpact node --accept-loss`, or more if more are lost. **The last clearances may be gone, and their sky can be cleared again,** so have every provider tell its operators to check their flights |
+| Every holder of your book has lost its disk, and a node that had been down is left. This stops only your own operators | [Restore the book, or accept the loss](../docs/design/holders.md) |
+| Three seats' processes die together | Restart any one, as a service manager does |
+| Power fails everywhere, and a seat's machine stays down, or a provider that went down in the last three minutes | Start that node from the copy of its folder, on any machine, with empty `data/`. Peers that cannot reach its old address try its port at the host from which it dials; behind address translation they need `peer_routes`. Run `move-node` once the pool is back. Or use `--trust-disk` |
+| Seats crash and reboot, leaving fewer than three, while a provider that still has a seat is down | The same |
+| Power fails just as a seat moves or returns from a reboot, and a provider stays down | Start that provider's nodes in the same way. `--trust-disk` may not help, since it takes two rivals to tell a seat that its move was committed |
+| Power fails everywhere, and nodes of two providers stay down | Start those of either provider in the same way |
+| Power fails in the very moment of a removal or retirement, or just after two providers were removed together | See [removing a provider](../docs/runbooks/governance.md#removing-a-provider) |
+| One of your nodes reboots, and the book's only other [holder](../docs/design/holders.md) is down. This stops only your own operators | Start that holder, even with empty `data/`, or give the rebooted node `--trust-disk` |
+
+A node that knows better ignores the option, and raises the alarm `disk`: one whose log was emptied, cut short, or shown by its mark to be an old copy, and has not caught up since. It then takes `--accept-loss` as well, but not for a book that its siblings hold whole. Its book waits until one of them runs, and then up to 5 s for the other, so start both together. A copy that was put back after a reboot leaves no such sign.

@@ -25,3 +25,9 @@ Pool time was the latest time that a majority's last readings had reached. A rev
 ## What came after
 
 These were v0.4.0's rules, and are kept for replay. [what-time-it-is.md](what-time-it-is.md) has their holes, and the rules that replaced them.
+
+## Details that the runbook leaves out
+
+When time goes back, drones keep their places, and their hazards are drawn afresh. Custody passes to the provider that is due by the true time, even if that is an earlier leg's. Declared volumes all start at once, and last as long as the declaration had left. An off-nominal F3548 intent keeps its OVN and its times, and the volumes that it was about to use are held for ten minutes. Plans keep their times. So a flight that took off in the leap, and has no place, becomes nonconforming, and a hazard holds its volumes for as long as they had left. Give it a new plan, and declare it `activated`. An activated F3548 intent gets the same hazard. A hazard that ran out during the leap does not come back.
+
+Closed flights' records do not leap with the time. At most an hour's worth expire early, and one more for each hour that it stays ahead. After a long outage they are kept longer in the same way.

@@ -27,3 +27,25 @@ It still comes back, and no fix keeps the other promises. Take two histories tha
 | Keep removals in the nodes' folders, as suspensions are | It is a second copy of the book's busiest records, and is lost with the site |
 
 A stream that resumes after a restore gets `resync`, which tells its operator to list its subscriptions. One too many lasts until it expires, which is a day by default.
+
+## Details that the runbook leaves out
+
+While the pool is away, a backup needs all your nodes to run, since any of them may have given a clearance that the others lack. For nodes that will not run again, as with [a lost key](../docs/runbooks/governance.md#a-lost-key), stop them all, move their folders into your provider's, and add `--stopped`. That backup has every write that the nodes answered.
+
+| Since the backup | After the restore |
+|---|---|
+| A flight was changed | It has its present plan, and `details_missing` if its details were changed too |
+| A flight was filed | Its details are lost, and lists give its reservation under `unnamed`. Its operator can still use it by its id, and a read or write by that id puts it back in the list |
+| A flight closed | Unless a node still has its last entry, it is `unrecorded`, and has its plan and details as of the backup. From pool version 5, the index remembers how your last 65,536 flights closed. For any other, if its timeline ends in `unrecorded` too, its state is a guess |
+| A flight was filed, and closed | A read gets 404. Filing it again gets 410, if it is among your last 65,536 flights to close |
+| A drone reported | Its [track](../docs/reference/tracks.md) says that this time is lost, and up to 80 s before it |
+| A flight's id was used again | The earlier flight is left in the backup |
+| The pool was left for a [successor](../docs/runbooks/recovery.md#a-lost-majority), which lacks a flight or its last change | The flight is flagged `undone`, as after a fork. A write that got 504 just as the old pool stopped can cause the same flag |
+| That successor lacks a restriction, a raw reservation, an import or your terms, or the last change or removal of one | It reads `undone` until it is written again, if the successor was founded at pool version 5 or later |
+| A credential was revoked | It stays revoked if any node's folder lists it. Otherwise it gets 401 until you confirm it |
+| Logins were changed | They are as in the backup, and get 401 until you confirm them |
+| A credential was issued | It gets 401, so issue another |
+| An operator was suspended, or its limits were changed | They are as in the backup. A suspension that a node's folder still lists stands. Make any other change again in step 5, before you confirm their credentials |
+| A subscription was made | It is missing. A stream that resumes gets `resync` |
+| A subscription was moved or removed | Every subscription is as in the backup, and listed as `unconfirmed`. It lapses within an hour unless its operator puts it again |
+| A webhook was put or deleted, or a host was withdrawn | They are as in the backup. Nothing is sent until you set the hosts again, and its operator puts the webhook again |

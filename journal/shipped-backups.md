@@ -97,3 +97,13 @@ If the last objects of every run are deleted, the store looks as it did a little
 Three nodes shipped to a folder, and lost their disks twice in a row while they cleared flights, each time just after a revocation. The backups ended 0.5 s and 1.0 s before the losses. In the first, each flight's answer was timed, and only the one that came after the reach lacked its details. Both credentials stayed revoked after `confirm --all`, also when the older backup had been restored first by mistake. Conformance named both lost times. No details, flight's id or operator's name could be read in the store's 79 objects.
 
 The fault run had let a restored list have as many unnamed flights as there had been late filings, whichever they were, or none. It now demands each acknowledged one exactly once, by name or by reservation. Only an unanswered filing excuses another.
+
+## Details that the runbook leaves out
+
+**What is sent.** A node sends the whole book when it starts and every 12 hours. It sends its changes every 3 s, and as it stops. On S3 a whole book may have 156 GiB, and needs a link of at least 3 Mbit/s.
+
+**How to watch it.** `airpact_backup_age_seconds` says how much a restore would lose, and [two alerts](../docs/reference/operations.md) watch it. After a node starts, the age is infinite until its first whole book has arrived. A rolling restart need not wait for that, since a fetch adds that node's changes to a sibling's backup. But if all your nodes were down together, nothing written since is safe until the age falls.
+
+**What is kept.** Each node keeps its last two whole books and the changes since the older, so three nodes store six books. What the book drops, as after `retention_days`, leaves the store within two days. The last backup of a book that was lost, replaced or cut short stays whole for `retention_days` more, unless you delete its folder.
+
+**If the store is down or slow,** no clearance waits. The node logs `cannot ship the backup`, and keeps trying. It holds up to 64 MiB of changes in memory behind the object that it is sending, and none on disk. After that it sends the whole book again once the store is back.

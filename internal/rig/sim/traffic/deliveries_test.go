@@ -78,7 +78,7 @@ func TestAHubClearsEachOrderInOneCommit(t *testing.T) {
 	require.Zero(t, s.costly)
 }
 
-// TestCompareLayouts prints the table in docs/guides/hubs.md. A layout's capacity is the highest
+// TestCompareLayouts prints the table in journal/hub-windows.md. A layout's capacity is the highest
 // rate, in steps of a tenth, at which three seeds refuse nothing and have median delays within 45 s.
 func TestCompareLayouts(t *testing.T) {
 	effort.NeedsLong(t)
