@@ -60,7 +60,7 @@ func benchOutput(t *testing.T, args ...string) ([]byte, error) {
 func TestBenchScenariosRunClean(t *testing.T) {
 	t.Parallel()
 	for scenario, row := range map[string]string{
-		"hub": "rush", "deliveries": "delivery", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
+		"hub": "rush", "deliveries": "delivery", "detours": "detour", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
 		"shift": "shift by 20m0s", "peak": "report", "storm": "weather hold", "f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {

@@ -32,12 +32,13 @@ const (
 	weatherHold
 	flooding
 	sharedEmergency
+	errand
 	classes
 )
 
 var classNames = [classes]string{
 	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery",
-	"report", "filing to fly now", "activation", "landing", "weather hold", "flood", "emergency in the flood's client",
+	"report", "filing to fly now", "activation", "landing", "weather hold", "flood", "emergency in the flood's client", "detour",
 }
 
 type verb uint8

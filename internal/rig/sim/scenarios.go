@@ -39,6 +39,7 @@ func Scenarios() []Scenario {
 		{Overload, "one provider is sent --times as many filings as it can clear, with emergencies among them", usual, setUpOverload, nil},
 		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},
 		{"shift", "every 10 s, one call moves a hub's 500 round trips", usual, setUpShifts, nil},
+		{"detours", "75 flights a second take a detour if they are blocked, and half meet a closure", usual, setUpDetours, []class{errand}},
 		{"contested", "five providers write to one cell 10,000 times a second", usual, setUpContested, []class{contested}},
 		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},
 		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
