@@ -289,6 +289,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [first-version](first-version.md) | The first whole version, which later ones are measured against | Record |
 | [earlier-figures](earlier-figures.md) | The figures of v0.3.0 | Record |
 | [figures-of-v0.4.0](figures-of-v0.4.0.md) | The figures of v0.4.0 | Record |
+| [figures-of-89deb96](figures-of-89deb96.md) | The figures of 89deb96 | Record |
+| [figures-of-the-release](figures-of-the-release.md) | Every run behind the manual's figures, and the cause of each miss | Record |
 | [figures-of-0e65078e](figures-of-0e65078e.md) | Every run behind the figures at the peak | Record |
 | [peak-beside-the-last-release](peak-beside-the-last-release.md) | The peak beside 280435f | Record |
 | [carried-speed-work](carried-speed-work.md) | What each piece of the work that was set aside gains by itself | In force |

@@ -6,14 +6,28 @@ All are with the traffic of `--bare`, and waits are in milliseconds.
 
 ## On separate machines
 
-Fifteen nodes and five generators each had a virtual machine of 8 AMD EPYC cores, with 30 ms between providers.
+Fifteen nodes and five load generators each had a virtual machine of 8 AMD EPYC cores, with a round trip of 30 ms between providers. Runs lasted 10 to 22 s. Other tenants shared the hosts, and could double a p99 from one run to the next. The builds are from 2eebf74 to 8edf6f8.
 
-| What | Target | Go client; plain client | |
+| At the peak | Certified median | Clearance p99 (target 60) | Query p99 (target 45) | Changing a subscription, p99 (target 60) |
+|---|---|---|---|---|
+| Go client | 54, 52, 53 | 73, 58, 60 | 55, 41, 44 | 67, 49, 53 |
+| Plain client | 57, 53, 56 | 70, 68, 67 | 51, 46, 50 | 267, 264, 266 |
+| Plain client, v0.3.0, in turn with those | 55, 50, 51 | 77, 62, 63 | 59, 54, 54 | 323, 310, 313 |
+
+So the targets are met in some runs with the Go client, and missed with a plain one. The p99.9 was at most 81 (target 100). A plain client that changes one subscription twice in 10 s waits 250.
+
+| What | Target | Measured | |
 |---|---|---|---|
-| Changing a subscription, p99 | 60 | 67, 49, 53; 267, 264, 266 | A plain client that changes one twice in 10 s waits 250 |
-| The leader's provider is killed: longest wait elsewhere | 400 | 303; 307 | Met, in one run of each |
-| It freezes | 400 | 412; 406 | Missed. No request failed elsewhere in these four runs |
-| 0.5% loss and 4 ms of jitter: clearance and query p99 | 70 and 55 | 78 and 56; 82 and 62 | Missed, in one run of each |
+| Memory of a node, at the peak; at scale 10 | 400 MB; 1.6 GB | 341 to 353 MB; 1.44 to 1.46 GB | Met. No run was long enough to show that it stays flat |
+| The leader's provider is killed: longest wait elsewhere | 400 | 303; plain 307 | Met, in one run of each |
+| It freezes | 400 | 412; plain 406 | Missed. No request failed elsewhere in these four runs |
+| 0.5% loss and 4 ms of jitter: clearance p99; query p99 | 70; 55 | 78; 56. Plain: 82; 62 | Missed, in one run of each, at 91181f1 |
+| Scale 10, Go client: clearance p99 | 75 | 98, 110, 124 | Missed. The median is 61 to 67, and the nodes take 51 to 54 cores |
+| Scale 10: events' delivery, p99 | No stream falls behind | 71, 86, 81; no resync | Met |
+| Scale 15 | | p99 2,127, and 4 requests failed | It breaks there. The generators ran late too, in one run at eb9f7ee |
+| 25 providers and 100 nodes on those 15 machines, in five sites, at 50,000 queries a second | p99 75, on 100 machines at 200,000 | 115, 101 | Not the target's test. The first run is of 496165f |
+
+**Not measured:** scale 20, 30 nodes against 15, and scale 10 with a plain client, all of which need more machines. [The journal](separate-machines.md) has the profiles.
 
 ## On one machine
 

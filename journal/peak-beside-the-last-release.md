@@ -1,6 +1,6 @@
 # The peak beside 280435f
 
-[performance.md](../docs/performance.md#89deb96) has the series at 645d66b. Reviews then changed the write path and the witnesses, so the series ran again at 72b3053, in the same way.
+[The figures of 89deb96](figures-of-89deb96.md) has the series at 645d66b. Reviews then changed the write path and the witnesses, so the series ran again at 72b3053, in the same way.
 
 The host was short of processors for all of it. The machine's cores waited 72 to 664 s for the host's in each group of runs, against 1 to 3 s in a quiet one. Every run was void, with a lateness of 2.3 to 91 ms. No answer was wrong, and no request failed.
 
