@@ -33,7 +33,7 @@ These runs of `airpact bench peak --round-trip 30ms --duration 62s` took turns o
 | Nodes' cores | 12.1, 12.0, 11.5 | 11.8, 12.0, 11.7 |
 | Largest node, MB | 499, 507, 490 | 469, 509, 494 |
 
-The p99 of 60 ms was met in all three runs, narrowly. The median of 50, the 10 cores and the 400 MB were not.
+The p99 was under 60 ms in those three runs, but not in every run. The same build [ran three more times](idle-markers.md#at-the-peak-on-a-quiet-machine), and had 74.3, 59.98 and 59.3. In the first of those, the processors waited 79 s for their host. The median of 50, the 10 cores and the 400 MB were missed in all.
 
 ## What is left
 

@@ -25,3 +25,17 @@ During a collection, the runtime sets a quarter of the processors to mark, and a
 | Roused | 1.6, 4.9, 0.9 | 45, 80, 14 | 659, 898, 537 |
 
 In [overloaded nodes](turns-at-size.md#the-first-trials), which have few idle processors, a worker that was woken during a collection waited 3.3 ms against 4.5, in one run each. The waits of clearances did not change. It takes 0.4% of a node's time at scale 10. It should be timed at a load that the node carries, on a quiet machine, and removed if it shows nothing there.
+
+## At the peak, on a quiet machine
+
+**It gains nothing there.** These runs of `airpact bench peak --round-trip 30ms --duration 62s` took turns on 32 cores, and the builds differed only in `Rousing`. Each had a line of log for each filing. None was void, and no answer was wrong.
+
+| | Roused | Plain |
+|---|---|---|
+| Seconds for which the processors waited for their host | 79, 10, 4 | 22, 2, 1 |
+| Clearance p99, ms | 74.3, 60.0, 59.3 | 61.0, 58.2, 57.6 |
+| The p99 of filings that overlap a collection at their node | 82.9, 61.0, 62.7 | 62.6, 61.7, 59.4 |
+| A median collection, ms | 65, 60, 60 | 59, 51, 50 |
+| Nodes' cores | 12.7, 12.2, 12.0 | 12.1, 11.7, 11.3 |
+
+The host favoured the plain build in each pair, so these do not show that `Rousing` costs anything either. It has not been timed alone at a larger scale, where collections are longer.
