@@ -321,6 +321,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [promise-check-round-5](promise-check-round-5.md) | The fifth check of the promises | Record |
 | [last-check-of-0e65078e](last-check-of-0e65078e.md) | The check of the promises for 0e65078e, with a judge of its own | Record |
 | [audit-of-the-manual-and-the-leads](audit-of-the-manual-and-the-leads.md) | Is each contradiction and lead settled? | Record |
+| [manual-of-the-pool](manual-of-the-pool.md) | What belongs in the pages on design and on running a pool? | In force |
 | [reference-for-newcomers](reference-for-newcomers.md) | What belongs in the reference to the API? | In force |
 | [runbooks-for-newcomers](runbooks-for-newcomers.md) | What belongs in a runbook, and in the changelog? | In force |
 | [last-check-of-v0.5.0](last-check-of-v0.5.0.md) | The last check of v0.5.0 | Record |

@@ -1,6 +1,6 @@
 package shipping
 
-// This file encrypts and signs objects. docs/reference/formats.md has their layout.
+// This file encrypts and signs objects. layouts.go has their layout.
 //
 // Anybody who has a recipient's public key can encrypt to it, and so could plant a book of their own.
 // So each object ends with an HMAC under the provider's secret. That covers its name, and so its place in its run.

@@ -14,7 +14,7 @@
 //   - After a failed write or sync, every write fails until the store is opened again.
 //   - The log reaches back to the snapshot, with no gap.
 //
-// docs/reference/formats.md gives the layouts.
+// layouts.go gives the layouts.
 package disk
 
 import (
