@@ -406,3 +406,7 @@ A flight with only final answers may be flagged `undone` for a lost alarm, until
 | ticket | Lets every node survey a costly plan in the background, before it is judged |
 | turn | At a hub, the time in which other standard intents wait for one whose key kept going stale |
 | claim | A higher priority's hold on a place for one second, while it fetches the tokens that it missed |
+
+## What checking against the code found
+
+The table of formats still gave pool version 5's numbers as today's: index 5, standard 0x84 and book 3. Version 6 writes 6, 0x85 and 4. The rules of a commit also left out rivals' pads and the limits on outranking, although they said "if and only if".
