@@ -198,6 +198,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [overload-keeps-throughput](overload-keeps-throughput.md) | A slow pool still takes the load that it was carrying | In force |
 | [goodput](goodput.md) | Why a little too much load failed nearly everything | In force |
 | [sharing-the-log](sharing-the-log.md) | Each node holds writes back while the log has a backlog | In force |
+| [what-holds-a-contested-cell](what-holds-a-contested-cell.md) | Contested writes wait for the window, and lifting it only moves the wait | Record |
 | [paced-refusals](paced-refusals.md) | Keeping refusals and repeats from taking a full node's time | In force |
 
 ## Events and history
