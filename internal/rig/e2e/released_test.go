@@ -33,6 +33,7 @@ type answers struct {
 	Credential   *client.Credential
 	Issued       *client.Flight // filed with Credential
 	Revoked      *client.Credential
+	Version6     *answersOf6 `json:",omitempty"` // nil before v0.6.0
 }
 
 // Each archive in testdata is a whole pool, as that release left it. Its keys
@@ -47,6 +48,9 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			p, was := unpackPool(t, archive)
 			require.NoError(t, p.Start(patient(t)))
 			requireAnswers(t, p, was)
+			if was.Version6 != nil {
+				requireAnswersOf6(t, p, was.Version6)
+			}
 			requireHealthy(t, p.Nodes...)
 		})
 	}
@@ -54,20 +58,11 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 
 func requireAnswers(t *testing.T, p *pool.Pool, was answers) {
 	home, rival := nodeClient(t, p.Nodes[0]), nodeClient(t, p.Nodes[1])
-	requireFlight := func(c *client.Client, want *client.Flight) {
-		got, err := c.Flight(patient(t), want.ID)
-		require.NoError(t, err)
-		require.JSONEq(t, string(want.Details), string(got.Details))
-		require.EqualValues(t, "certified", got.Assurance)
-		require.Equal(t, want.Pass == "", got.Pass == "") // A pass is made afresh, in the present format.
-		got.Details, got.Assurance, got.Pass = want.Details, want.Assurance, want.Pass
-		require.Equal(t, want, got)
-	}
 	for _, flight := range was.Flights {
-		requireFlight(home, flight)
+		requireFlight(t, home, flight)
 	}
-	requireFlight(home, was.Cancelled)
-	requireFlight(home.WithToken(was.Credential.Token), was.Issued)
+	requireFlight(t, home, was.Cancelled)
+	requireFlight(t, home.WithToken(was.Credential.Token), was.Issued)
 	requireBlocks(t, was.Flights[0], rival)
 	requireBlocks(t, was.Flights[len(was.Flights)-1], rival)
 
@@ -85,6 +80,16 @@ func requireAnswers(t *testing.T, p *pool.Pool, was answers) {
 		subscriptions = append(subscriptions, s)
 	}
 	require.Equal(t, []client.Subscription{*was.Subscription}, subscriptions)
+}
+
+func requireFlight(t *testing.T, c *client.Client, want *client.Flight) {
+	got, err := c.Flight(patient(t), want.ID)
+	require.NoError(t, err)
+	require.JSONEq(t, string(want.Details), string(got.Details))
+	require.EqualValues(t, "certified", got.Assurance)
+	require.Equal(t, want.Pass == "", got.Pass == "") // A pass is made afresh, in the present format.
+	got.Details, got.Assurance, got.Pass = want.Details, want.Assurance, want.Pass
+	require.Equal(t, want, got)
 }
 
 func nodeClient(t *testing.T, n *pool.Node) *client.Client {
@@ -132,9 +137,11 @@ func TestArchiveARelease(t *testing.T) {
 		t.Skip("set AIRPACT_ARCHIVE to a version, and AIRPACT_OLD_BINARY to its program")
 	}
 	p := newOldPool(t, lastRelease(t), 3, 1)
+	nameZones(t, p)
 	require.NoError(t, p.Start(patient(t)))
 	home := nodeClient(t, p.Nodes[0])
 	was := makeRecords(t, home, home.WithToken(p.Nodes[0].Credentials().Provider))
+	was.Version6 = makeRecordsOf6(t, p)
 
 	restart := func(env ...string) {
 		p.Stop()
@@ -152,6 +159,7 @@ func TestArchiveARelease(t *testing.T) {
 	for range 10 {
 		was.Flights = append(was.Flights, fileWithDetails(t, home, 10+len(was.Flights)))
 	}
+	was.Version6.complete(t, p.Nodes[0])
 	for _, n := range p.Nodes {
 		n.Kill() // The next release must cope with a log that was never closed.
 	}
