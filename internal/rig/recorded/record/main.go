@@ -36,7 +36,10 @@ func main() {
 
 func record(path string, tests []string) error {
 	if len(tests) == 0 {
-		tests = []string{"./internal/rules/index", "./internal/rules/standard/registry", "./internal/provider", "./internal/provider/restrictions", "./internal/serve/f3548"}
+		tests = []string{
+			"./internal/rules/index", "./internal/rules/standard/registry", "./internal/serve/f3548",
+			"./internal/provider", "./internal/provider/restrictions", "./internal/provider/shifts",
+		}
 	}
 	dir, err := os.MkdirTemp("", "airpact-record")
 	if err != nil {
