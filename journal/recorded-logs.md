@@ -45,3 +45,11 @@ We lowered each of the 38 prices that can decide a verdict by a fifth, one at a 
 The three tests in `prices_test.go` reach those prices. They were run on 89deb96, with the tap's limit raised to 4 MiB, and made `89deb96-prices.logs.gz`. All 38 are now noticed.
 
 `TestGateThatWasForgottenFailsARecordedLog` plants an ungated verdict, price and field, and demands that the release's logs notice each.
+
+## The logs and pools of v0.6.0
+
+The tests of shifts joined those that are tapped. All of them gave 10.0 MB. Leaving out four tests of timing and of notifications, whose logs are large, kept 797 of 1,285 logs, in 8.6 MB. They have each kind of command that version 6 added, and charters with regions of many polygons. No price was lowered to see whether they notice it, so a price that version 6 added may still need a test.
+
+Logs hold only the index. Shifts' answers, ground stops, tracks and routes are in the book, and the archived pool had none of them. So that pool now has one of each, with a pad, an outranking, a second polygon and two editions of 210 geozones. It grew from 0.3 to 0.7 MB. We added them to the pool that was already archived, since a third archive would cost every run of the tests another start. Its providers have one node each. A seat's zone is stored only in `node.json`, so more nodes would show no other format.
+
+An archive is opened with its nodes' clocks set back, and a ground stop that read the real clock would have failed the test two hours later. So both archives were also opened by a build whose `time.Now` runs 40 days ahead.

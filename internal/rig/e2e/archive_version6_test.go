@@ -5,7 +5,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -189,7 +188,7 @@ func requireAnswersOf6(t *testing.T, p *pool.Pool, was *answersOf6) {
 	require.NoError(t, err)
 	require.Equal(t, was.Shift.Done, repeated.Done, "a repeat moves nothing again")
 	_, err = home.ActivateVersion(patient(t), shifted.ID, shifted.Token)
-	require.Equal(t, http.StatusForbidden, client.StatusOf(err), "the ground stop holds: %v", err)
+	require.ErrorContains(t, err, client.CodeGroundStop)
 
 	_, err = rival.File(patient(t), "on-the-pad", planAt(was.Pads.Pads[0].Circle.Center, start))
 	require.NotNil(t, client.Refusal(err), "%v", err)
