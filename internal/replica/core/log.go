@@ -172,7 +172,17 @@ func (c *Core) backlogged() bool {
 const PrepareAheadBytes = 1 << 20
 
 func (c *Core) prepare(entries ...*ledger.Entry) {
-	if c.log.bytesAfter(c.view.Applied.Index) <= PrepareAheadBytes+sizeBytes(entries) {
+	if c.log.bytesAfter(c.view.Applied.Index) <= PrepareAheadBytes+sizeBytes(entries)+c.ownFlightBytes() {
 		c.out.Prepare = append(c.out.Prepare, entries...)
 	}
+}
+
+// ownFlightBytes is what a leader may prepare beyond PrepareAheadBytes: the entries that are on their way to the seats.
+// Its lanes wait for it to prepare (order_share.go). If those entries counted, the log could carry only
+// PrepareAheadBytes in each round trip, however idle the leader's machine.
+func (c *Core) ownFlightBytes() int {
+	if len(c.order.intake.lanes) == 0 || !c.leading() {
+		return 0
+	}
+	return min(c.log.bytesAfter(c.commit), 3*PrepareAheadBytes)
 }
