@@ -286,6 +286,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [tail-at-scale](tail-at-scale.md) | The tail at ten times the peak, and with 25 providers | Record |
 | [first-runs-at-size](first-runs-at-size.md) | The first runs at size with drones | Record |
 | [runs-at-size](runs-at-size.md) | Later runs at size, and of a nation | Record |
+| [the-leaders-window](the-leaders-window.md) | The leader prepares what is on its way to the seats, so a round trip does not bound the log | In force |
 | [where-the-time-goes](where-the-time-goes.md) | Stages of a filing and machines' time, up to scale 10 and a nation | Record |
 | [first-version](first-version.md) | The first whole version, which later ones are measured against | Record |
 | [earlier-figures](earlier-figures.md) | The figures of v0.3.0 | Record |

@@ -179,7 +179,7 @@ func (c *Core) prepare(entries ...*ledger.Entry) {
 
 // ownFlightBytes is what a leader may prepare beyond PrepareAheadBytes: the entries that are on their way to the seats.
 // Its lanes wait for it to prepare (order_share.go). If those entries counted, the log could carry only
-// PrepareAheadBytes in each round trip, however idle the leader's machine.
+// PrepareAheadBytes in each round trip, however idle the leader's machine: journal/the-leaders-window.md.
 func (c *Core) ownFlightBytes() int {
 	if len(c.order.intake.lanes) == 0 || !c.leading() {
 		return 0

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -23,12 +24,12 @@ func (m *machine) Work(prepared any) time.Duration {
 }
 
 // submitCostly submits an ordinary command that takes so much work.
-func (n *node) submitCostly(work time.Duration) *fate {
+func (n *node) submitCostly(work time.Duration, padding ...byte) *fate {
 	w := n.w
 	f, number := &fate{party: n.party, sentAt: w.now}, uint64(len(w.judge.commands))
 	w.judge.commands, w.costs[number] = append(w.judge.commands, f), work
 	data := append(binary.BigEndian.AppendUint64(nil, number), index.Encode(&index.Clock{Now: firstMicros})...)
-	n.do(func(c *core.Core) { require.NoError(w.t, c.Submit(data, core.Ordinary, f)) })
+	n.do(func(c *core.Core) { require.NoError(w.t, c.Submit(append(data, padding...), core.Ordinary, f)) })
 	return f
 }
 
@@ -112,4 +113,31 @@ func TestNodesThatWaitInTheirProvidersLaneWasteNothing(t *testing.T) {
 			require.Same(t, leader, w.leader())
 		})
 	}
+}
+
+// A leader's lanes wait for it to prepare their commands. Here more than PrepareAheadBytes is always on its way to the seats.
+func TestALongRoundTripDoesNotBoundWhatTheLogCarries(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 100 * time.Millisecond
+	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: roundTrip})
+	w.costs = map[uint64]time.Duration{}
+	w.startAll()
+	w.requireSeated(10 * time.Second)
+	w.requireProgress(5*time.Second, w.all)
+	leader, busy := w.leader(), w.followers()[0]
+	leader.preparesAll = true
+	var all []*fate
+	for range 200 { // The log takes 4,000 commands and 16 MB a second.
+		for range 20 {
+			all = append(all, busy.submitCostly(0, make([]byte, 4000)...))
+		}
+		w.run(5 * time.Millisecond)
+	}
+	w.run(3 * time.Second)
+	byWait := func(a, b *fate) int { return cmp.Compare(a.took, b.took) }
+	require.Positive(t, slices.MinFunc(all, byWait).took)
+	longest := slices.MaxFunc(all, byWait).took
+	t.Log("the longest wait is", longest)
+	require.Less(t, longest, 2*roundTrip)
+	require.Same(t, leader, w.leader())
 }
