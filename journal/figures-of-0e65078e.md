@@ -2,7 +2,7 @@
 
 > A record of 0e65078e, which was [set aside](work-set-aside.md). Its figures are not of any release.
 
-These are all the runs behind [performance.md](../docs/performance.md#at-the-peak). They are of 7abec187, built with `CGO_ENABLED=0`, under `ulimit -n 20000`, on virtual machines of 32 AMD EPYC cores. Waits are in milliseconds, and * marks a void run. No answer was wrong. No request failed, except where this page says so.
+These are all the runs behind that commit's page on performance. They are of 7abec187, built with `CGO_ENABLED=0`, under `ulimit -n 20000`, on virtual machines of 32 AMD EPYC cores. Waits are in milliseconds, and * marks a void run. No answer was wrong. No request failed, except where this page says so.
 
     airpact bench ARGUMENTS --round-trip 30ms --duration SECONDSs --seed SEED --json
 

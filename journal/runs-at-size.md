@@ -84,7 +84,7 @@ Each gain has been timed on one machine. What is left is the load that 15 and 30
 | Scale 10, `--bare` | 15 | 60, 65, 65 | 102, 115, 114 | 75 | 86, 92, 88 | 47 to 49 | 2.0 |
 | 280435f, in turn with that | 15 | 83, 97, 92 | 207, 394, 241 | | 114, 205, 126 | 50 to 53 | 1.9 |
 
-Those are the runs of ef5f1ed, which took turns with 280435f, and of cd6fe7e. [The manual](../docs/performance.md#at-size) has the ones that were not taken again. These machines had the newer processors, and lost almost nothing to their hosts. At scale 10 the p99 is half of 280435f's, or less, on nearly the same cores. So the gain is in the tail, and not in the cost.
+Those are the runs of ef5f1ed, which took turns with 280435f, and of cd6fe7e. [The figures of v0.4.0](figures-of-v0.4.0.md#on-separate-machines) have the ones that were not taken again. These machines had the newer processors, and lost almost nothing to their hosts. At scale 10 the p99 is half of 280435f's, or less, on nearly the same cores. So the gain is in the tail, and not in the cost.
 
 **Thirty nodes did not give 1.6 times.** Fifteen had a p99 of 149 ms at scale 4, and thirty had 292 at 6.4. A run at 5.2 was meant to find the ratio. One generator's machine then lost 37% of its time and fell 22 s behind, so 56,000 requests failed and the run says nothing. The estimate from profiles is [1.35 to 1.4](spreading.md#views-were-not-built).
 
@@ -100,7 +100,7 @@ Those are the runs of ef5f1ed, which took turns with 280435f, and of cd6fe7e. [T
 
 [The cause](goodput.md) was found and mended on one node of one core. Run it again as before, then at half the size, and kill the leader's provider there.
 
-It no longer collapses, and it is still too small. A quarter of its plans and queries failed, where 96% had, and only 24 of those were writes. [The manual](../docs/performance.md#a-nation) has the figures. Half a nation was carried with no failure, in a run that was not void. The target gives every provider three nodes, although one has a third of the traffic and another a fiftieth. `init test-pool` cannot lay out unequal providers, so the obvious run, with more nodes at the largest, was not made.
+It no longer collapses, and it is still too small. A quarter of its plans and queries failed, where 96% had, and only 24 of those were writes. [The page on v0.4.0](figures-of-v0.4.0.md#on-separate-machines) has the figures. Half a nation was carried with no failure, in a run that was not void. The target gives every provider three nodes, although one has a third of the traffic and another a fiftieth. `init test-pool` cannot lay out unequal providers, so the obvious run, with more nodes at the largest, was not made.
 
 ## What does the release do at size?
 

@@ -142,6 +142,69 @@ So the work on scale changed nothing that these runs can show at the peak, and t
 
 Both runs of a nation began beyond the pool's ceiling, so they show a collapse and not its first cause. The same 62 machines must step up from half a nation, with a trace of the leader at each step. Forty-five nodes that each apply every write do not fit on fewer.
 
+Each column is one run of 62 s, with the turn of a minute and the weather hold inside it. No answer was wrong, and the leader stayed. The first two are of 1b4735df, on EPYC family 26. The third is of 2ec32229, which has [the leader's wider window](the-leaders-window.md), on slower machines of family 25. So it cannot show that change's gain, except in the stage that it was meant for. Times are in ms, and the limit of a clearance is about 65.
+
+| | 0.6 of a nation | A nation | A nation, later and on slower machines |
+|---|---|---|---|
+| The latest generator's p99; over 2 is void | 109 | 18 | 25 |
+| Requests that failed, of 8 or 13 million | 0 | 265 reports | 36,168, all at the largest provider |
+| **Clearance: typical; p99** | 60; 545, and 261 for ordinary flights | 76; 1,499 | 103; 3,045 |
+| A report's p99; the hold is through in | 212; 2,155 | 1,083; 6,920 | 2,721; 10,687 |
+| **Stages: typical; slowest 1%** | | | |
+| Admission | 0; 7 | 0; 1,489 | 0; 960 |
+| The book | 11; 99 | 13; 54 | 21; 174 |
+| To the leader and back | 29; 52 | 37; 291 | 42; 52 |
+| Until enough seats have saved it | 15; 22 | 16; 11 | 21; 11 |
+| Applying | 2; 54 | 4; 143 | 8; 459 |
+| Other waits for the pool | 0; 22 | 0; 100 | 0; 1,624 |
+| **A node's slowest 1%: at half of the nodes; at 90%; at the last** | 162; 399; 939 | 994; 2,371; 2,796 | 830; 3,663; 4,086 |
+| **Machines: computing; in the kernel; idle for the disk; lost to the host; otherwise idle, %** | 23; 16; 2; 2; 56 | 34; 20; 2; 1; 42 | 39; 21; 2; 3; 35 |
+| Cores of a mean node; the largest node, MB | 1.9; 3,247 | 2.8; 5,349 | 3.2; 5,276 |
+
+**So a nation no longer collapses, and its tail is ten times the target.** Two more runs tried a change that lost, and are [on its page](the-leaders-window.md).
+
+**Why the last were last.** At 0.6 the last node's machine lost 24% of its time to its host. In the whole nation, the large providers first waited for the leader's window, and their admission queued behind that. With the wider window, the last are all 14 nodes of the largest provider, whose machines were 64 to 84% busy. Each of those applies the pool's whole log, and also its provider's whole book and every one of its 33,000 drones' positions. So a fifteenth node would take off only a small part. History took a whole core for seconds after the minute's turn, and in one trace a collection marked for over 1.3 s beside it.
+
+The next design is to split a large provider's book and positions among its nodes, and then [nodes that serve and never judge](views-and-more-logs.md). Neither was built.
+
 ## What do 30 nodes carry, and does a lagging leader hold up the peak too?
 
 Fifteen nodes are short of processors at scale 10. Thirty have never been run with this round's nodes, and they leave the one log as the limit. They need 30 machines and ten generators. The same machines can run 15 nodes, for the ratio, and say how much the leader's own lag costs everyone else.
+
+Each column is one run of 20 s, on one set of machines of family 26, with events as notices. All were void, and no answer was wrong. "Before" is dc82cfa3, and "after" adds [the leader's wider window](the-leaders-window.md). The two runs of 30 nodes at scale 10 had the same seed. The limit is 52.5 ms, and 1.2 cores at each of 30 nodes.
+
+| | Scale 7, 30 nodes, before | Scale 10, 30 nodes, before | Scale 10, 30 nodes, after | Scale 10, 15 nodes, after |
+|---|---|---|---|---|
+| The latest generator's p99 | 62 | 40 | 18 | 22 |
+| Requests that failed, of 3.4 or 4.8 million | 0 | 50,193 | 0 | 40,077 |
+| **Clearance: typical; p99** | 74; 383 | 1,836; 7% failed | 95; 562 | 192; 8,997 |
+| Query: typical; p99 | 46; 432 | 86; 2,599 | 59; 453 | 79; 9,823 |
+| **Stages: typical; slowest 1%** | | | | |
+| Admission | 0; 1 | 179; 402 | 0; 98 | 22; 2,082 |
+| The book | 16; 99 | 37; 32 | 20; 90 | 33; 48 |
+| To the leader and back | 34; 40 | 886; 965 | 36; 174 | 75; 29 |
+| Until enough seats have saved it | 18; 28 | 47; 29 | 22; 39 | 28; 22 |
+| Applying | 2; 16 | 19; 9 | 3; 132 | 19; 22 |
+| Other waits for the pool | 0; 1 | 71; 2,448 | 0; 18 | 0; 20 |
+| **A node's slowest 1%: at half of the nodes; at 90%; at the last** | 165; 253; 278 | 3,761; 3,977; 3,988 | 431; 932; 1,023 | 1,414; 3,118; 3,193 |
+| **Machines: computing; in the kernel; idle for the disk; lost to the host; otherwise idle, %** | 27; 18; 2; 2; 52 | 34; 19; 2; 2; 44 | 37; 21; 2; 1; 38 | 46; 25; 3; 1; 25 |
+| Cores of a mean node; the largest node, MB | 2.3; 2,368 | 2.9; 3,232 | 3.1; 3,430 | 3.8; 3,588 |
+
+**Thirty nodes now carry the whole peak at scale 10, with no failure.** Before, they waited with idle machines, so the cure was in how they coordinate. Fifteen still do not: their machines are busy, and the last nodes were the leader's siblings, which take its callers. Fifteen had a p99 of 224 ms at scale 6, and thirty 383 at scale 7, on other machines. So no ratio at an equal p99 is shown. At an equal use of a node's cores it is about 1.5.
+
+**Below the ceiling, the tail is the book's.** At scale 7 the slowest filings waited 99 ms for it. A write waits for all three holders, until one is dropped after 100 ms, so any holder that its host or its collector slows will slow the provider. That is by reading, and was not traced. In a book of over three nodes, the others also pay one more hop each way: their typical wait for it was about twice a holder's.
+
+**Scale 20 was not run.** At 10 the leader's machine was 71% busy and already set a third of the slowest filings' wait, and ten generators were half busy.
+
+### A generator that drowned in handshakes
+
+The first try at 30 nodes had machines of family 25, and 70% of its requests failed while the nodes were half idle. The generators were 56 s late. In a profile of one, 52% was TLS handshakes, and it was opening some thousands of connections a second. By reading, a starved generator's handshakes last so long that nodes drop them, and it then makes them again. Now at most four are under way with a node, for each pool of connections, and the wait for a turn counts in the request's time. No run of the peak has drowned since, but none was on those machines. In one later run of the nation a generator was still starved, and we have no profile of that.
+
+### JSON, and a lost zone
+
+Fifteen nodes at scale 5, after the change, with every answer checked and none wrong. Both runs were void.
+
+| Run | What happened |
+|---|---|
+| Events in JSON, 30 s | No request failed: 75 ms at the median, and a p99 of 638. But mirrors sent 240 to 360 MB a second, streams had 849 resyncs, and delivery had a p99 of 3.9 s. So JSON does not carry scale 5. Scale 3 is the largest at which full events were carried, in the compact form |
+| A zone with the leader and a second seat is cut off, in the last 9 s of 45 | No request failed. The others had a leader within half a second, and siblings had the seats within 2.3 s. The longest write took 1,955 ms and the longest query 3,170. The generator's own sender no longer waits out its dials. Earlier in that run a host took up to three quarters of one generator's time, and its requests waited 6 s |

@@ -18,3 +18,7 @@
 `TestPickedRangesNeverOverlapThoughNothingListens` cannot run more than about four times in one process, since each run claims 200 of the 1,400 blocks of ports until the process ends.
 
 `TestChaosAsZonesAreLost` once failed for an import that got 503 after 5.13 s ([switching-editions](../switching-editions.md)). The manual lets any import take over 5 s, and the fault runs let only one that succeeds. To fail, an import must have spent a second on its earlier steps, and then lose its pool for the whole of the next. A run makes about ten imports, and three runs at a load of 65 to 190 passed. The check is unchanged.
+
+## Four API tests on a starved machine
+
+In one run of CI's `race` job, four tests of `serve/api` got 429 for one request each, after 10 to 18 s. They run on the real clock, and the node rightly refuses what it has not done by its deadline. The machine's load was 140 to 190, since two sets of fault scripts ran beside CI, and the package took 375 s where five earlier runs took 200 to 315. No assertion about an answer failed, and the tests are unchanged.
