@@ -62,3 +62,33 @@ Each run plants six faults in its own record: a second flight in one sky, an emp
 
 - Answers that took 6.8 s were all from paused nodes. In that run the slowest of any other took 3.2 s.
 - Three more forks gave no verdict. One waited for old logs to go, which a node now keeps while its snapshot is uncertified. In two, relays written in Python fell behind on a busy machine and piled up over 12,000 sockets, and nodes lost their peers. With relays in Go, the same ending passed, and so did a fork past a snapshot.
+
+## On the final build
+
+A second person repeated the check on e96a7cf0, with seeds 7901 and 7902, at a load average of 130 to 210. Both runs passed, and the judge saw its six planted faults in each.
+
+| What | Count |
+|---|---|
+| Calls, and those repeated after an unknown outcome | 111,825; 96 |
+| Queries, refusals and events judged | 29,517; 20,759; 561,752 |
+| Faults of gateways | 2,942 |
+| Time until all cleared flights again, after 16 faults within the budget | 0.2 to 2.3 s |
+| Restores | 2. They lost 12 flights' details, the oldest from 1.2 s before the loss, and 1,909 reads found theirs |
+| Grazes and near misses | 17,732, all right. Another 94 dry runs got 400, and were not judged |
+| Forks | 2. They ended in 7 s, and all 156 undone flights were flagged |
+| Reports sought in tracks | 2,673. One was missing with no gap that says `lost` |
+
+**The judge's exception for tracks is wider than the known issue.** It excuses a report within 2 s of either end of any leg, if all the provider's nodes died between 15 s before the flight's end and 80 s after it. So it would also excuse a misplaced point just inside a leg, a lost first report, or a hole of 4 s between two legs. It touches no other rule. We therefore read both cases that it has excused, in seeds 4 and 7901. Each was a flight's last report, in a hole of 1.6 s before its cancellation, and all nodes died 2.5 s and 8.4 s later. Both are the known issue.
+
+**The scripts that first showed each bug** ran on the same build. [Their page](scripts-whose-set-up-changed.md) explains each that does not pass.
+
+| Scripts | Pass | Pass with the trigger left out |
+|---|---|---|
+| This release's wrong answers | 21 of 22 | 19 of 22 |
+| Outages | 6 of 6 | 6 of 6 |
+| Earlier bugs | 345 of 356 | Not run |
+| Known issues with no fix | 0 of 7, as expected | 7 of 7 |
+
+One failure was new: a lone provider's successor now needs `--alone`. Eight of the 345 first ran on a Python that lacked a package, and passed on one that has it.
+
+**Three tests had been [changed to mend flakes](bugs/tests-that-fail-now-and-then.md).** The wait in `providertest.New` changes no assertion. The webhook's test has the same assertions, and over 30 runs it covers the same statements of the provider, its records and its webhooks as before. The pods' test still demands that no pod is ready, and that the refusal names charter 3. But it now takes either of two refusals, so it no longer fails if the first one, in `lacksHistory`, is removed. Nor do the quick tests of the core and its simulation. That guard needs a test of its own.

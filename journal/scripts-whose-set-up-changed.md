@@ -26,7 +26,6 @@ A copy of each, changed as the table says, passes with its trigger and without i
 | `certified-only-two-nodes`, `certified-only-cost` | `UnderCertifiedOnlyTwoDeadSeatsStopThePool` |
 | `pool-power-cut-with-a-seat-gone` | `ASeatThatStaysDownAfterAPowerCutStopsThePool` |
 | `power-cut-soon-after-a-provider-goes-stops-the-pool` | `RebootsSoonAfterAProviderHasGoneStopThePool` |
-| `large-import-stalls-rivals` | `ALargeEditionIsWrittenInOneOrderedStep`. It gets 428 as it is. A copy that names its edition saw a rival wait 2.4 s on a busy machine |
 
 ## After pool version 6
 
@@ -40,5 +39,6 @@ A copy of each, changed as the table says, passes with its trigger and without i
 | The control of `refusal-of-a-kml-advises-what-is-refused` | It follows the advice with a line above the ground, which must now say `takes_off` and `lands` too | A copy that says `false` passes |
 | `long-queued-order-cannot-be-refiled`, `refiled-orders-depart-in-the-past`, `revoke-gives-up-after-8-s` | They read pages of the manual that have moved into folders | They pass unchanged beside links at the old paths |
 | `bridge-ends-a-plan-that-it-never-read`, `slow-fixes-keep-a-landed-drone-airborne` | The bridge ends no flight | The tests of `internal/mavlink` |
+| `one-leaver-stops-every-rival-after-a-restart` | One provider founds a successor by itself, which is [refused without `--alone`](two-notices.md) | A copy that gives it passes both ways |
 
-When all were last run, 21 of the 22 scripts of this release's bugs passed, and 19 of their controls. Of the 356 for earlier bugs, 346 passed. The table has all the rest. One of the 346, `timeline-misses-a-flag-just-acknowledged`, needed a second run, since its pool had not started within a minute at a load average near 200. Why it had not was not found.
+In an earlier run, 21 of the 22 scripts of this release's bugs passed, and 19 of their controls. Of the 356 for earlier bugs, 346 passed. The table has all the rest. [The last check](last-check.md#on-the-final-build) has the counts of the final build. One of the 346, `timeline-misses-a-flag-just-acknowledged`, needed a second run, since its pool had not started within a minute at a load average near 200. Why it had not was not found.
