@@ -78,7 +78,7 @@ These gave no figure:
 
 - `queries` was started with a wrapper for profiles, and `--binary` cannot be used with `--tls`.
 - The case `dishonest-leader` ended with "the dishonest node did not get its place in a minute". It ended before its load [at 0e65078e](figures-of-0e65078e.md) too. The cause was not found.
-- `BenchmarkImport` failed before it reached 50,000 zones, and the script did not keep its error.
+- `BenchmarkImport` failed before it reached 50,000 zones. Run again on a busy machine, it got 413 there: its file is about 120 MB, and an import may have 64 MiB. So the benchmark needs smaller outlines. With 1,000 zones a rival's p99 was 16 to 19 ms, against 17 with none.
 - `dense` ran out of time before it gave a result, and `plain-2` was not reached.
 
 ## What is known of the misses
