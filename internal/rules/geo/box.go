@@ -20,7 +20,9 @@ const (
 // Meets reports whether two boxes share a position. Outlines whose boxes do not
 // meet never overlap.
 func (b Box) Meets(c Box) bool {
-	return b.South <= c.North && c.South <= b.North && (c.West-b.West <= b.Width || b.West-c.West <= c.Width)
+	// Each margin is negative if they are apart. One test of all three spares the processor guesses that are often wrong.
+	across := int64(b.Width) + int64(c.Width) - int64(c.West+c.Width-b.West)
+	return across|(int64(c.North)-int64(b.South))|(int64(b.North)-int64(c.South)) >= 0
 }
 
 // Union returns a box that holds both.
