@@ -6,7 +6,8 @@ package prefetch
 
 import "unsafe"
 
-const lineBytes = 64
+// LineBytes is the length of a cache line.
+const LineBytes = 64
 
 // Of asks for a value. p may be nil, and another goroutine may be writing to it.
 func Of[T any](p *T) { At(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
@@ -24,4 +25,4 @@ func All[T any](s []T) {
 }
 
 // At asks for so many bytes from an address.
-func At(address, bytes uintptr) { lines(address&^(lineBytes-1), address+bytes) }
+func At(address, bytes uintptr) { lines(address&^(LineBytes-1), address+bytes) }
