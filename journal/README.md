@@ -191,7 +191,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [overload](overload.md) | Lanes that bounded each kind of request | Partly superseded by [admission](admission.md) |
 | [write-overload](write-overload.md) | Plans wait before the log, so that urgent calls can pass | Partly superseded by [admission](admission.md) |
 | [turns-at-size](turns-at-size.md) | Why requests waited for turns beside idle cores | In force |
-| [idle-markers](idle-markers.md) | Processors that mark garbage are kept ready for other work | In force |
+| [idle-markers](idle-markers.md) | Processors that mark garbage are kept ready for other work | Removed |
 | [admission](admission.md) | A node shares itself between operators | In force |
 | [counted-memory](counted-memory.md) | Every body and answer is counted | In force |
 | [bursts](bursts.md) | Why an overload fed itself | In force |

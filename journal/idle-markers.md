@@ -38,4 +38,4 @@ In [overloaded nodes](turns-at-size.md#the-first-trials), which have few idle pr
 | A median collection, ms | 65, 60, 60 | 59, 51, 50 |
 | Nodes' cores | 12.7, 12.2, 12.0 | 12.1, 11.7, 11.3 |
 
-The host favoured the plain build in each pair, so these do not show that `Rousing` costs anything either. It has not been timed alone at a larger scale, where collections are longer.
+It was removed. The host favoured the plain build in each pair, so these do not show that `Rousing` costs anything either. It was not timed alone at a larger scale, where collections are longer.

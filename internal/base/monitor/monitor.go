@@ -5,6 +5,4 @@
 // lengthen, and they cost more than the node's signatures do. The runtime has no setting for
 // them. But Linux lets each thread say how late its sleeps may end, which is its timer slack.
 // See journal/node-runtime.md.
-//
-// It also keeps processors that mark garbage from overlooking other work: see Rousing.
 package monitor

@@ -4,6 +4,3 @@ package monitor
 
 // Calm does nothing on this system.
 func Calm() bool { return false }
-
-// Rousing calls collect.
-func Rousing(collect func()) { collect() }
