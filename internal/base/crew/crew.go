@@ -24,7 +24,7 @@ const (
 	// patience is how long a job may stand on a list. If no worker is there to notice, it may be twice that.
 	patience = 3 * time.Millisecond
 	// maxIdle goroutines are kept, since a new one must grow its stack again.
-	maxIdle = 256
+	maxIdle = 1024
 )
 
 // Job is one piece of work.

@@ -137,21 +137,24 @@ func (g *Gate) Authenticate(ctx context.Context, token string) (Caller, error) {
 // side by side. It then returns confirm: show the caller nothing until that has returned nil.
 func (g *Gate) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
 	known := g.callers.Load()
-	seen, ok := g.remembered(known, token)
-	if !ok || known.refusal != nil {
+	seen := g.remembered(known, token)
+	if seen == nil || known.refusal != nil {
 		caller, err := g.Authenticate(ctx, token)
 		return caller, nil, err
 	}
 	wait := g.book.BeginBarrier()
-	return seen, func(ctx context.Context) error {
+	return seen.caller, func(ctx context.Context) error {
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return fail.Unavailable(fail.TheBook, err)
 		}
 		if err := g.settleAside(ctx); err != nil {
 			return err
 		}
+		if g.callers.Load() == known && g.stillGood(seen) { // The book says of tokens what it said before.
+			return nil
+		}
 		caller, err := g.localCaller(token)
-		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority || caller.ReadOnly != seen.ReadOnly) {
+		if was := &seen.caller; err == nil && (caller.Operator != was.Operator || caller.MaxPriority != was.MaxPriority || caller.ReadOnly != was.ReadOnly) {
 			return fail.New(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")
 		}
 		return err
@@ -171,8 +174,8 @@ func (g *Gate) RefuseLocally(token string) error {
 // localCaller says whose a token is according to the local book, which may be stale.
 func (g *Gate) localCaller(token string) (Caller, error) {
 	known := g.callers.Load()
-	if caller, ok := g.remembered(known, token); ok {
-		return caller, nil
+	if seen := g.remembered(known, token); seen != nil {
+		return seen.caller, nil
 	}
 	caller, err := g.bearer(known.Credentials, token)
 	if err != nil {
@@ -189,13 +192,18 @@ func (g *Gate) localCaller(token string) (Caller, error) {
 	return caller, nil
 }
 
-func (g *Gate) remembered(known *callers, token string) (Caller, bool) {
+// remembered returns nil unless a token has been seen and is still good.
+func (g *Gate) remembered(known *callers, token string) *seenToken {
 	found, _ := known.byHash.Load(maphash.String(tokenSeed, token))
-	seen, ok := found.(*seenToken)
-	if !ok || seen.token != token || seen.caller.until != 0 && g.expiryTime() >= seen.caller.until {
-		return Caller{}, false
+	if seen, ok := found.(*seenToken); ok && seen.token == token && g.stillGood(seen) {
+		return seen
 	}
-	return seen.caller, !g.revocations.has(seen.caller.grant.Issued)
+	return nil
+}
+
+func (g *Gate) stillGood(seen *seenToken) bool {
+	expired := seen.caller.until != 0 && g.expiryTime() >= seen.caller.until
+	return !expired && !g.revocations.has(seen.caller.grant.Issued)
 }
 
 // expiryTime is the time by which tokens expire, which is the latest that it can be.

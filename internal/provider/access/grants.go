@@ -110,8 +110,8 @@ func (g *Gate) IsRevoked(c Caller, token string, freshen func() error) (bool, er
 		return true, nil
 	}
 	grant, err := g.grantOf(c, token)
-	if now, good := g.remembered(g.callers.Load(), token); good && *now.grant == grant {
-		return now.ReadOnly, nil
+	if now := g.remembered(g.callers.Load(), token); now != nil && *now.caller.grant == grant {
+		return now.caller.ReadOnly, nil
 	}
 	err = cmp.Or(err, g.CheckGrant(grant))
 	if err == nil || errors.Is(err, errExpired) {

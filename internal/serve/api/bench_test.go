@@ -1,10 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -63,6 +65,27 @@ func BenchmarkQuery(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// BenchmarkCarryAQuery is a query that finds nothing, from a client that costs little and allocates nothing. Two operators take turns.
+func BenchmarkCarryAQuery(b *testing.B) {
+	n := serveOne(b)
+	body, err := json.Marshal(client.QueryRequest{Area: boxes(0, 1)[0].Area()})
+	require.NoError(b, err)
+	var requests [2][]byte
+	for i, token := range []string{n.Credentials.Operator, n.Credentials.Emergency} {
+		requests[i] = fmt.Appendf(nil, "POST /v1/query HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(body), body)
+	}
+	conn, err := net.Dial("tcp", n.web.Listener.Addr().String())
+	require.NoError(b, err)
+	defer conn.Close()
+	b.ReportAllocs()
+	for i, answer := 0, make([]byte, 4096); b.Loop(); i++ {
+		_, _ = conn.Write(requests[i%2]) // If that fails, so does the read.
+		if _, err := conn.Read(answer); err != nil || !bytes.HasPrefix(answer, []byte("HTTP/1.1 200")) {
+			b.Fatal(err, string(answer))
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -47,7 +48,10 @@ type incoming struct {
 	lines                []line // of header, in order
 }
 
-type line struct{ name, value string }
+type line struct {
+	name, value string
+	nth         int // of the values with that name
+}
 
 // await returns once there is a byte to read.
 func (in *incoming) await(from io.Reader) error {
@@ -100,8 +104,9 @@ func (in *incoming) expectsContinue() bool {
 	return !in.isOld && len(expect) > 0 && strings.EqualFold(expect[0], "100-continue")
 }
 
+// readHeader makes the map again only if the names have changed. A credential or a basis changes far more often.
 func (in *incoming) readHeader(head *fasthttp.RequestHeader) {
-	n, changed := 0, in.header == nil
+	n, renamed := 0, in.header == nil
 	for name, value := range head.All() {
 		if string(name) == fasthttp.HeaderContentLength {
 			continue
@@ -109,14 +114,20 @@ func (in *incoming) readHeader(head *fasthttp.RequestHeader) {
 		if n == len(in.lines) {
 			in.lines = append(in.lines, line{})
 		}
-		newName, newValue := update(&in.lines[n].name, name), update(&in.lines[n].value, value)
-		n, changed = n+1, changed || newName || newValue
+		l := &in.lines[n]
+		renamed = update(&l.name, name) || renamed
+		if update(&l.value, value) && !renamed {
+			values := slices.Clone(in.header[l.name]) // A handler may have passed the last request's on.
+			values[l.nth], in.header[l.name] = l.value, values
+		}
+		n++
 	}
-	if !changed && n == len(in.lines) {
+	if !renamed && n == len(in.lines) {
 		return
 	}
 	in.lines, in.header = in.lines[:n], make(http.Header, n)
-	for _, l := range in.lines {
+	for i, l := range in.lines {
+		in.lines[i].nth = len(in.header[l.name])
 		in.header[l.name] = append(in.header[l.name], l.value)
 	}
 }

@@ -179,6 +179,8 @@ func TestNothingOfOneRequestOrAnswerPassesToTheNext(t *testing.T) {
 		{"GET /a?x=1", "Authorization: two\r\nIf-Match: m\r\n\r\n", "GET/a?x=1 [two] [m]", "two"},
 		{"GET /a", "Authorization: two\r\n\r\n", "GET/a [two] []", "two"},
 		{"GET /a", "If-Match: two\r\n\r\n", "GET/a [] [two]", ""},
+		{"GET /a", "If-Match: 1\r\nAuthorization: 2\r\nIf-Match: 3\r\n\r\n", "GET/a [2] [1 3]", "2"},
+		{"GET /a", "If-Match: 1\r\nAuthorization: 4\r\nIf-Match: 5\r\n\r\n", "GET/a [4] [1 5]", "4"},
 		{"GET /b", "\r\n", "GET/b [] []", ""},
 	} {
 		_, err := io.WriteString(conn, step.line+" HTTP/1.1\r\nHost: a\r\n"+step.rest)
