@@ -5,8 +5,8 @@ import "time"
 const (
 	sweepInterval = time.Millisecond
 	// Sweeps are paced once busySockets have been active in one span, until fewer than quietSockets are.
-	// Below that, a sweep would find too little to repay its own waking.
-	paceSpan, busySockets, quietSockets = 16 * sweepInterval, 48, 32
+	// Below that, pacing saves too little to be worth a millisecond of every clearance.
+	paceSpan, busySockets, quietSockets = 16 * sweepInterval, 128, 96
 )
 
 // pace decides whether sockets are busy enough to be swept at intervals.

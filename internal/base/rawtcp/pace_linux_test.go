@@ -31,7 +31,7 @@ func TestSweepsArePacedOnlyWhileManySocketsAreActive(t *testing.T) {
 
 // Rushes and lulls take the sweeper from one way of waiting to the other. A lost event would stall the test.
 func TestNoArrivalIsLostAsThePaceChanges(t *testing.T) {
-	callers := make([]net.Conn, 4*busySockets)
+	callers := make([]net.Conn, 2*busySockets)
 	for i := range callers {
 		var served *Conn
 		served, callers[i] = sweptPair(t)
