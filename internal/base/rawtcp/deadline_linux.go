@@ -2,7 +2,7 @@ package rawtcp
 
 // This file spares a busy connection its timers.
 //
-// A connection's deadlines are moved for each message, and hardly any is
+// An HTTP server moves a connection's deadlines four times for each request, and hardly any is
 // ever reached. Moving a timer takes locks, and may wake a thread. So a timer is only ever
 // brought forward. When it fires before the deadline that is now wanted, it is set again.
 
@@ -70,5 +70,6 @@ func (p *patient) Write(try func(fd uintptr) bool) error {
 	}
 }
 
-func (p *patient) setReadDeadline(t time.Time) error  { return p.reads.set(t) }
-func (p *patient) setWriteDeadline(t time.Time) error { return p.writes.set(t) }
+func (s *socket) SetReadDeadline(t time.Time) error     { return s.raw.reads.set(t) }
+func (s *socket) SetWriteDeadline(t time.Time) error    { return s.raw.writes.set(t) }
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return &s.raw, nil }

@@ -16,8 +16,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/airpact/airpact/internal/base/crew"
 )
 
 // sweeper has two pollers. The sockets are in the first. The second, the bell, holds only the
@@ -25,9 +23,6 @@ import (
 type sweeper struct {
 	poller int
 	bell   syscall.RawConn
-	// again and try are sweep and poll, made into values once.
-	again crew.Job
-	try   func(uintptr) bool
 
 	mu      sync.Mutex
 	sockets map[int32]*swept // by descriptor
@@ -54,7 +49,7 @@ func startSweeper() (_ *sweeper, err error) {
 		if theSweeper.sweeper, err = newSweeper(); err != nil {
 			return nil, err
 		}
-		crew.Go(theSweeper.again)
+		go theSweeper.run()
 	}
 	return theSweeper.sweeper, nil
 }
@@ -74,9 +69,7 @@ func newSweeper() (*sweeper, error) {
 		return nil, errors.Join(err, file.Close(), unix.Close(poller))
 	}
 	raw, _ := file.SyscallConn() // It fails only for a nil file.
-	w := &sweeper{poller: poller, bell: raw, sockets: map[int32]*swept{}}
-	w.again, w.try = w.sweep, w.poll
-	return w, nil
+	return &sweeper{poller: poller, bell: raw, sockets: map[int32]*swept{}}, nil
 }
 
 func (w *sweeper) add(s *swept) error {
@@ -95,11 +88,11 @@ func (w *sweeper) remove(s *swept) {
 	delete(w.sockets, s.fd)
 }
 
-// sweep waits for events, and has the jobs done that were parked for them. The next sweep is the last
-// job on that list. So the goroutine that finds a request also serves it, and wakes no other.
-func (w *sweeper) sweep(worker *crew.Worker) {
-	w.await()
-	worker.Next(append(w.tell(), w.again))
+func (w *sweeper) run() {
+	for {
+		w.await()
+		w.tell()
+	}
 }
 
 // await returns once it is time to sweep, with whatever events there are.
@@ -113,7 +106,7 @@ func (w *sweeper) await() {
 		}
 		w.poll(0)
 	} else {
-		_ = w.bell.Read(w.try) // The bell has no deadline, and is never closed.
+		_ = w.bell.Read(w.poll) // The bell has no deadline, and is never closed.
 	}
 	w.last = time.Now()
 }
@@ -139,19 +132,15 @@ func (w *sweeper) poll(uintptr) (found bool) {
 	return w.found > 0
 }
 
-// tell passes the events on to their sockets, and returns the jobs that were parked there.
-func (w *sweeper) tell() []crew.Job {
-	jobs := make([]crew.Job, 0, w.found+1)
+// tell passes the events on to their sockets.
+func (w *sweeper) tell() {
 	w.pace.advance(w.last)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, event := range w.events[:w.found] {
 		if s := w.sockets[event.Fd]; s != nil {
 			w.pace.count(&s.counted)
-			if job := s.notice(event.Events); job != nil {
-				jobs = append(jobs, job)
-			}
+			s.notice(event.Events)
 		}
 	}
-	return jobs
 }

@@ -1,7 +1,6 @@
 package rawtcp
 
-// This file does for a swept socket what the runtime does for its own: waits and closing.
-// Such a socket can also be parked, so that no goroutine waits for its next request.
+// This file does for a swept socket what the runtime does for its own: waits, deadlines and closing.
 
 import (
 	"cmp"
@@ -12,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/airpact/airpact/internal/base/crew"
 )
 
 // unusual are the events after which a short read may not have emptied a socket: an end, an error or urgent data.
@@ -30,10 +27,7 @@ type swept struct {
 	// arrived is set if there may be something to read. Once doubtful is set, there always may be.
 	arrived, doubtful atomic.Bool
 	reads, writes     side
-	// worker, which may be nil, is left before any wait.
-	worker    atomic.Pointer[crew.Worker]
-	impatient bool   // belongs to the reader
-	counted   uint64 // belongs to the sweeper's pace
+	counted           uint64 // belongs to the sweeper's pace
 }
 
 // Sweep takes over a connection that a busy server has accepted, and closes it if that fails.
@@ -55,20 +49,10 @@ func Sweep(tcp *net.TCPConn) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: s, closeWrite: s.closeWrite}
-	c.socket.use(sweptRaw{s})
+	c.socket.use(sweptRaw{s}, s.reads.arm, s.writes.arm)
 	c.socket.readOnlyNews(s)
 	return c, nil
 }
-
-// RunsOn names the worker that now uses a swept connection. A read or write leaves it before waiting.
-func (c *Conn) RunsOn(w *crew.Worker) { c.socket.swept.worker.Store(w) }
-
-// DontWait says whether reads of a swept connection return ErrNoNews in place of waiting.
-func (c *Conn) DontWait(dont bool) { c.socket.swept.impatient = dont }
-
-// Park follows ErrNoNews. It has a job done once a read may return something else: bytes, or
-// the end of the connection or of its deadline. It returns false instead if that is so already.
-func (c *Conn) Park(job crew.Job) bool { return c.socket.swept.reads.park(job) }
 
 func duplicate(tcp *net.TCPConn) (int32, error) {
 	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
@@ -82,31 +66,30 @@ func duplicate(tcp *net.TCPConn) (int32, error) {
 // its buffer has emptied the socket, and the sweeper will tell of whatever comes after it.
 func (s *socket) readOnlyNews(from *swept) {
 	read := s.read.try
-	s.swept, s.read.try = from, func(fd uintptr) bool {
-		if !from.arrived.Swap(false) && !from.doubtful.Load() || !read(fd) {
-			s.read.errno = unix.EAGAIN
-			return from.impatient
+	s.read.try = func(fd uintptr) bool {
+		if !from.arrived.Swap(false) && !from.doubtful.Load() {
+			return false
 		}
+		done := read(fd)
 		if s.read.moved == len(s.read.bytes) {
 			from.arrived.Store(true)
 		}
-		return true
+		return done
 	}
 }
 
-// notice takes the sweeper's events. It returns the parked job, if that is now to be done.
-func (s *swept) notice(events uint32) crew.Job {
+// notice takes the sweeper's events.
+func (s *swept) notice(events uint32) {
 	if events&unusual != 0 {
 		s.doubtful.Store(true)
 	}
 	if events&(unix.EPOLLOUT|unusual) != 0 {
 		s.writes.wake()
 	}
-	if events&(unix.EPOLLIN|unusual) == 0 {
-		return nil
+	if events&(unix.EPOLLIN|unusual) != 0 {
+		s.arrived.Store(true)
+		s.reads.wake()
 	}
-	s.arrived.Store(true)
-	return s.reads.wake()
 }
 
 func (s *swept) Close() error {
@@ -140,12 +123,10 @@ func (s *swept) once(try func(fd uintptr) bool) (done bool, err error) {
 }
 
 func (s *swept) until(d *side, try func(fd uintptr) bool) error {
-	for !d.expired() || s.closed.Load() {
+	for ; !d.expired.Load() || s.closed.Load(); <-d.news {
 		if done, err := s.once(try); done {
 			return err
 		}
-		s.worker.Load().Leave()
-		d.wait()
 	}
 	return os.ErrDeadlineExceeded
 }
@@ -155,10 +136,59 @@ type sweptRaw struct{ *swept }
 
 func (s sweptRaw) Read(try func(fd uintptr) bool) error  { return s.until(&s.reads, try) }
 func (s sweptRaw) Write(try func(fd uintptr) bool) error { return s.until(&s.writes, try) }
-func (s sweptRaw) setReadDeadline(t time.Time) error     { s.reads.setDeadline(t); return nil }
-func (s sweptRaw) setWriteDeadline(t time.Time) error    { s.writes.setDeadline(t); return nil }
 
 func (s *swept) Control(use func(fd uintptr)) error {
 	_, err := s.once(func(fd uintptr) bool { use(fd); return true })
 	return err
+}
+
+// side is one direction of a swept socket, for which one goroutine at a time may wait.
+type side struct {
+	// news holds an item if anything has happened since the last wait.
+	news    chan struct{}
+	expired atomic.Bool
+
+	mu    sync.Mutex
+	timer *time.Timer
+	ended bool
+}
+
+func (d *side) wake() {
+	select {
+	case d.news <- struct{}{}:
+	default:
+	}
+}
+
+// arm sets the deadline. An earlier timer may still fire, which type patient allows for.
+func (d *side) arm(t time.Time) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ended {
+		return net.ErrClosed
+	}
+	left := time.Until(t)
+	d.expired.Store(!t.IsZero() && left <= 0)
+	switch {
+	case t.IsZero():
+	case d.timer == nil:
+		d.timer = time.AfterFunc(left, d.expire)
+	default:
+		d.timer.Reset(left)
+	}
+	return nil
+}
+
+func (d *side) expire() {
+	d.expired.Store(true)
+	d.wake()
+}
+
+func (d *side) end() {
+	d.mu.Lock()
+	if d.ended = true; d.timer != nil {
+		d.timer.Stop()
+	}
+	d.mu.Unlock()
+	d.wake()
 }

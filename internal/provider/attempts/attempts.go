@@ -54,7 +54,6 @@ type Log interface {
 	Branches
 	SubmitSince(undos int, command []byte, class replica.Class) (replica.Pending, error)
 	Barrier(ctx context.Context) error
-	JoinRound() replica.Round
 	Available() error
 }
 

@@ -24,7 +24,6 @@ func (scripted) Undos() int                                                     
 func (s scripted) SubmitSince(int, []byte, replica.Class) (replica.Pending, error) { return s, nil }
 func (s scripted) Wait(context.Context) (any, error)                               { return s() }
 func (scripted) Barrier(context.Context) error                                     { return nil }
-func (scripted) JoinRound() replica.Round                                          { return nil }
 func (scripted) Branch(uint64) (uint64, bool)                                      { return 0, true }
 func (scripted) Available() error                                                  { return nil }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/secret"
-	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -54,18 +53,6 @@ func (p *Pair) Fresh(ctx context.Context) error {
 	if shared, ok := ctx.Value(sharedKey{}).(*sharedBarrier); ok && shared.undos == p.log.Undos() {
 		barrier = shared.wait
 	}
-	return freshAfter(ctx, barrier)
-}
-
-// JoinRound begins Fresh, for a caller that does not wait at once.
-func (p *Pair) JoinRound() replica.Round { return p.log.JoinRound() }
-
-// FreshAfter ends it. The local index then shows all that was acknowledged before JoinRound.
-func (p *Pair) FreshAfter(ctx context.Context, round replica.Round) error {
-	return freshAfter(ctx, round.Wait)
-}
-
-func freshAfter(ctx context.Context, barrier func(context.Context) error) error {
 	if err := admission.Await(ctx, admission.Pool, barrier); err != nil {
 		return fail.Unavailable(fail.ThePool, err)
 	}

@@ -60,7 +60,6 @@ func (e *entry) Wait(ctx context.Context) (any, error) {
 // every node before Submit returns.
 type Log struct {
 	barrierTakes, commandTakes atomic.Int64
-	heldRound                  atomic.Pointer[round]
 
 	group   *group
 	party   string
@@ -215,44 +214,11 @@ func (l *Log) SubmitSince(undos int, command []byte, _ replica.Class) (replica.P
 }
 
 // Barrier implements provider.Log.
-func (l *Log) Barrier(ctx context.Context) error { return l.JoinRound().Wait(ctx) }
-
-// JoinRound implements provider.Log. Callers share only a round that is held.
-func (l *Log) JoinRound() replica.Round {
-	if held := l.heldRound.Load(); held != nil {
-		return held
-	}
-	return &round{ends: time.Now().Add(time.Duration(l.barrierTakes.Load())), prove: sync.OnceValue(l.prove)}
-}
-
-// HoldRound makes all barriers share one round, which ends when release is called.
-func (l *Log) HoldRound() (release func()) {
-	held := &round{released: make(chan struct{}), prove: sync.OnceValue(l.prove)}
-	l.heldRound.Store(held)
-	return func() {
-		l.heldRound.Store(nil)
-		close(held.released)
-	}
-}
-
-type round struct {
-	released chan struct{} // may be nil
-	ends     time.Time
-	prove    func() error
-}
-
-func (r *round) Wait(ctx context.Context) error {
-	if r.released != nil {
-		select {
-		case <-r.released:
-		case <-ctx.Done():
-			return replica.ErrNoMajority
-		}
-	}
-	if err := sleep(ctx, time.Until(r.ends)); err != nil {
+func (l *Log) Barrier(ctx context.Context) error {
+	if err := sleep(ctx, time.Duration(l.barrierTakes.Load())); err != nil {
 		return err
 	}
-	return r.prove()
+	return l.prove()
 }
 
 func (l *Log) prove() error {

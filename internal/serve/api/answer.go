@@ -119,7 +119,6 @@ func (c *Call) spill() {
 	if len(c.out) < spillBytes {
 		return
 	}
-	c.ticket.LeaveWorker()
 	switch {
 	case c.started || c.unsent != nil:
 	case c.view != nil:

@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
@@ -66,15 +65,6 @@ type Call struct {
 	server *Server
 	route  *Route
 	ticket admission.Ticket
-	// ctx ends at the call's deadline, and cancel releases it.
-	ctx    context.Context //nolint:containedctx // A parked call has no stack to keep it on.
-	cancel context.CancelFunc
-	// When the call began, the logs had been reset so many times.
-	began   time.Time
-	resets  int
-	parking parking
-	// stated is set on a write whose client stated a basis.
-	stated *statedWrite
 	// lineage is the index's, noted before the call looked at it. withUUID sets it.
 	lineage undone.Lineage
 	// unconfirmed, if set, finishes the check of the credential. It must succeed before anything is sent.

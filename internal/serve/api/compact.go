@@ -1,7 +1,6 @@
 package api
 
-// This file reads and answers queries, and shows events' reservations, in the compact encoding,
-// which docs/reference/compact.md describes.
+// This file answers queries, and shows events' reservations, in the compact encoding, which docs/reference/compact.md describes.
 //
 // A compact request holds several areas. They share one check of the credential, one
 // round of the pool and one answer, but each counts against its operator's rate and
@@ -38,39 +37,51 @@ func (c *Call) beginCompact() {
 	c.out, c.isCompact = append(c.out, compact.Format), true
 }
 
-func (q *query) readCompact(c *Call) error {
+// queryMany answers a compact request.
+func (s *Server) queryMany(ctx context.Context, c *Call) error {
 	if len(c.Request.URL.RawQuery) > 0 {
 		return invalid("query string", "cannot go with a compact body")
 	}
-	return c.Body(func(body []byte) error {
+	var room [compact.MaxAreas]*geo.Plan
+	areas := room[:0] // One that is handed back is nil.
+	err := c.Body(func(body []byte) error {
 		in := compact.Open(body)
-		for len(in.Rest) > 0 && len(q.areas) < compact.MaxAreas {
+		for len(in.Rest) > 0 && len(areas) < len(room) {
 			area, err := geo.ReadCompactArea(&in)
-			if len(q.areas) > 0 && c.ticket.Repeat() != nil || err != nil || isCostly(area) {
+			if len(areas) > 0 && c.ticket.Repeat() != nil || err != nil || isCostly(area) {
 				area = nil
 			}
-			q.areas = append(q.areas, area)
+			areas = append(areas, area)
 		}
-		if in.Err() != nil || len(in.Rest) > 0 || len(q.areas) == 0 {
+		if in.Err() != nil || len(in.Rest) > 0 || len(areas) == 0 {
 			return errNotCompact
 		}
 		return nil
 	})
-}
-
-// answerEach gives each area a page of its own, or hands it back.
-func (q *query) answerEach(ctx context.Context, c *Call, found *index.Page) {
-	c.beginCompact()
-	for i, area := range q.areas {
-		if area != nil && c.written() < spillBytes {
-			c.ticket.Yield()
-			if cursor, err := q.search(ctx, c, q.areas[i:i+1], found); err == nil {
-				c.writeCompactPage(cursor, found)
-				continue
-			}
-		}
-		c.out = compact.AppendText(c.out, "")
+	if err != nil {
+		return err
 	}
+	if slices.ContainsFunc(areas, func(area *geo.Plan) bool { return area != nil }) {
+		if err := s.provider.Fresh(ctx); err != nil {
+			return err
+		}
+	}
+	found := foundPages.Get().(*index.Page)
+	defer returnPage(found)
+	c.beginCompact()
+	for _, area := range areas {
+		if area == nil || c.written() >= spillBytes {
+			c.out = compact.AppendText(c.out, "")
+			continue
+		}
+		c.ticket.Yield()
+		if s.config.Index.QueryInto(ctx, found, area, index.ID{}, pageVolumes) == nil {
+			c.writeCompactPage(s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position), found)
+		} else {
+			c.out = compact.AppendText(c.out, "")
+		}
+	}
+	return nil
 }
 
 func (c *Call) writeCompactPage(cursor feed.Cursor, found *index.Page) {

@@ -30,7 +30,8 @@ func AsRelayed(ctx context.Context) context.Context {
 // IsRelayed reports whether another node passed a request on.
 func IsRelayed(ctx context.Context) bool { return ctx.Value(relayedKey{}) != nil }
 
-// handle runs the route's handler. A write gets its origin.
+// handle runs the route's handler. A write gets its origin, and a client that stated a basis is
+// given a newer one in the answer.
 func (c *Call) handle(ctx context.Context) error {
 	if c.route.Class == Read {
 		return c.route.Serve(ctx, c)
@@ -49,30 +50,20 @@ func (c *Call) handle(ctx context.Context) error {
 	if c.route.Lasting { // Its work outlives ctx.
 		c.Request = c.Request.WithContext(c.usingBook(attempts.WithOriginOf(c.Request.Context(), ctx)))
 	}
+	err = c.route.Serve(c.usingBook(ctx), c)
 	if origin.Stated {
-		c.stated = &statedWrite{ctx, key}
-	}
-	return c.route.Serve(c.usingBook(ctx), c)
-}
-
-type statedWrite struct {
-	ctx context.Context //nolint:containedctx // It has the write's origin.
-	key callKey
-}
-
-// renewBasis gives a client that stated a basis a newer one, once the handler has ended with err.
-func (c *Call) renewBasis(err error) error {
-	ctx, config := c.stated.ctx, &c.server.config
-	err = c.settleRefusal(ctx, err)
-	// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
-	if away := config.IndexLog.Available(); away == nil {
-		newest := attempts.Newest(ctx, config.Index, config.IndexLog)
-		c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(newest), 10)}
-		if c.isKeyed() {
-			c.Writer.Header()[client.KeyHeader] = []string{c.stated.key.renewed(newest)}
+		err = c.settleRefusal(ctx, err)
+		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
+		config := &c.server.config
+		if away := config.IndexLog.Available(); away == nil {
+			newest := attempts.Newest(ctx, config.Index, config.IndexLog)
+			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(newest), 10)}
+			if c.isKeyed() {
+				c.Writer.Header()[client.KeyHeader] = []string{key.renewed(newest)}
+			}
+		} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
+			err = provider.Explain(away)
 		}
-	} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
-		err = provider.Explain(away)
 	}
 	return err
 }

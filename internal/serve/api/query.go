@@ -1,14 +1,13 @@
 package api
 
-// This file answers what overlaps an area. A query never enters the log: it waits for a round, and
-// searches this node's copy of the index. compact.go reads and writes its other encoding.
+// This file answers what overlaps an area. A query never enters the log: it takes a barrier, and
+// searches this node's copy of the index. compact.go answers several at once.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 
@@ -37,8 +36,6 @@ type queryPage struct {
 	cursor feed.Cursor
 	after  index.ID
 }
-
-func (p queryPage) isFirst() bool { return p.after == index.ID{} }
 
 func parseQueryPage(text string) (page queryPage, err error) {
 	if text == "" {
@@ -83,51 +80,25 @@ type queryInput struct {
 	Page    string       `json:"page"`
 }
 
-func (in *queryInput) decode(body []byte) error {
-	if in.Area = skimQuery(body); in.Area != nil {
-		return nil
-	}
-	var decoded queryInput // Only this one goes on the heap.
-	err := decodeJSON(body, &decoded)
-	*in = decoded
-	return err
-}
-
-// query is what a request asks, in either encoding.
-type query struct {
-	// areas share one page of the answer, unless they are separate. One that is handed back is then nil.
-	areas    []*geo.Plan
-	separate bool
-	// asked is the areas as they were sent, if their heights may need it.
-	asked   []volumeInput
-	page    queryPage
-	atLeast string
-
-	room [1]*geo.Plan // for areas
+func (c *Call) readQuery() (in queryInput, err error) {
+	err = c.Body(func(body []byte) error {
+		if in.Area = skimQuery(body); in.Area != nil {
+			return nil
+		}
+		var decoded queryInput // Only this one goes on the heap.
+		err := decodeJSON(body, &decoded)
+		in = decoded
+		return err
+	})
+	return in, err
 }
 
 func (s *Server) query(ctx context.Context, c *Call) error {
-	q := new(query)
-	q.areas, q.separate = q.room[:0], c.namesCompact("Content-Type")
-	read := q.readJSON
-	if q.separate {
-		read = q.readCompact
+	if c.namesCompact("Content-Type") {
+		return s.queryMany(ctx, c)
 	}
-	if err := read(c); err != nil {
-		return err
-	}
-	switch fresh, err := q.isFreshEnough(s); {
-	case err != nil:
-		return err
-	case fresh:
-		return q.answer(ctx, c)
-	}
-	return c.AfterRound(ctx, q.answer)
-}
-
-func (q *query) readJSON(c *Call) error {
-	var in queryInput
-	if err := c.Body(in.decode); err != nil {
+	in, err := c.readQuery()
+	if err != nil {
 		return err
 	}
 	area, err := in.Area.area(c.server.config.Terrain)
@@ -138,72 +109,71 @@ func (q *query) readJSON(c *Call) error {
 	if err != nil {
 		return err
 	}
-	if q.page, err = parseQueryPage(cmp.Or(in.Page, c.Query.Get("page"))); err != nil {
+	page, err := parseQueryPage(cmp.Or(in.Page, c.Query.Get("page")))
+	if err != nil {
 		return err
 	}
-	q.areas, q.atLeast = append(append(q.areas, more...), area), in.AtLeast
-	if more != nil || in.Area.Datum != nil {
-		q.asked = slices.Concat(in.More, areasInput{*in.Area})
+	first := page.after == index.ID{}
+	if !first || more != nil || isCostly(area) {
+		if err := c.Costly(); err != nil {
+			return err
+		}
 	}
-	if !q.page.isFirst() || more != nil || isCostly(area) {
-		return c.Costly()
+	if err := s.catchUp(ctx, in.AtLeast); err != nil {
+		return err
 	}
-	return nil
-}
-
-// isFreshEnough reports whether a query needs no round of the pool. A round always does
-// for a cursor, since the local index then shows all that has been acknowledged.
-func (q *query) isFreshEnough(s *Server) (bool, error) {
-	if q.atLeast == "" {
-		return !slices.ContainsFunc(q.areas, func(area *geo.Plan) bool { return area != nil }), nil
+	if !first && in.AtLeast != "" { // The page will bear the first one's cursor.
+		if err := s.reach(ctx, page.cursor); err != nil {
+			return err
+		}
 	}
-	cursor, err := feed.ParseCursor(q.atLeast)
-	if err != nil {
-		return false, invalid("at_least", "must be the cursor of a query, or the id of an event")
-	}
-	reached := s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor)
-	return reached && (q.page.isFirst() || s.config.Feed.Reached(q.page.cursor)), nil // A later page bears the first one's cursor.
-}
-
-func (q *query) answer(ctx context.Context, c *Call) error {
 	found := foundPages.Get().(*index.Page)
 	defer returnPage(found)
-	if q.separate {
-		q.answerEach(ctx, c, found)
-		return nil
+	if more == nil {
+		err = s.config.Index.QueryInto(ctx, found, area, page.after, pageVolumes)
+	} else {
+		err = s.config.Index.QueryAreasInto(ctx, found, append(more, area), page.after, pageVolumes)
 	}
-	cursor, err := q.search(ctx, c, q.areas, found)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fail.ErrTooLong
-	case c.view == nil && c.namesCompact("Accept"):
+	}
+	if err := keepAtHeights(ctx, found, append(in.More, *in.Area), append(more, area), c.server.config.Terrain); err != nil {
+		return fail.ErrTooLong
+	}
+	if first {
+		page.cursor = s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position)
+	}
+	if c.view == nil && c.namesCompact("Accept") {
 		c.beginCompact()
-		c.writeCompactPage(cursor, found)
-	default:
-		c.writeMatches(cursor, found)
+		c.writeCompactPage(page.cursor, found)
+	} else {
+		c.writeMatches(page.cursor, found)
 	}
 	return nil
-}
-
-// search fills a page, and returns the cursor that it bears. It fails only if time runs out.
-func (q *query) search(ctx context.Context, c *Call, areas []*geo.Plan, found *index.Page) (_ feed.Cursor, err error) {
-	config := &c.server.config
-	if len(areas) == 1 {
-		err = config.Index.QueryInto(ctx, found, areas[0], q.page.after, pageVolumes)
-	} else {
-		err = config.Index.QueryAreasInto(ctx, found, areas, q.page.after, pageVolumes)
-	}
-	if err == nil {
-		err = keepAtHeights(ctx, found, q.asked, areas, config.Terrain)
-	}
-	if err != nil || !q.page.isFirst() {
-		return q.page.cursor, err
-	}
-	return config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position), nil
 }
 
 func isCostly(area *geo.Plan) bool {
 	return area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices
+}
+
+// catchUp returns once the local index shows all up to a cursor or, with none, all that
+// has been acknowledged. The second always does for the first, but takes a round of the pool.
+func (s *Server) catchUp(ctx context.Context, atLeast string) error {
+	if atLeast == "" {
+		return s.provider.Fresh(ctx)
+	}
+	cursor, err := feed.ParseCursor(atLeast)
+	if err != nil {
+		return invalid("at_least", "must be the cursor of a query, or the id of an event")
+	}
+	return s.reach(ctx, cursor)
+}
+
+func (s *Server) reach(ctx context.Context, cursor feed.Cursor) error {
+	if s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor) {
+		return nil
+	}
+	return s.provider.Fresh(ctx)
 }
 
 // nextPage returns what asks for the page after found, or "".

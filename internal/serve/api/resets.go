@@ -11,9 +11,9 @@ import "net/http"
 func (s *Server) resets() int { return s.config.IndexLog.Resets() + s.config.BookLog.Resets() }
 
 // outlasted returns the error to answer with, if a machine has been emptied since the call began.
-func (c *Call) outlasted() error {
+func (c *Call) outlasted(resets int) error {
 	switch {
-	case c.server.resets() == c.resets, c.route.Probe:
+	case c.server.resets() == resets, c.route.Probe:
 		return nil
 	case c.route.Class == Read:
 		return Fail(http.StatusServiceUnavailable, "not_ready", "this node began to rebuild its copy of a log during the request")

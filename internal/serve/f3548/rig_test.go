@@ -254,11 +254,6 @@ func (n *testNode) Barrier(ctx context.Context) error {
 	return n.Available()
 }
 
-// JoinRound makes the node its own round, whose barrier begins only with the wait.
-func (n *testNode) JoinRound() replica.Round { return n }
-
-func (n *testNode) Wait(ctx context.Context) error { return n.Barrier(ctx) }
-
 func (n *testNode) catchUp() {
 	if writes := n.unapplied; writes != nil {
 		n.unapplied = nil

@@ -80,17 +80,6 @@ func (w *crowd) victim() *conn {
 	return victim
 }
 
-func (w *crowd) each(do func(*conn)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for e := w.strangers.Front(); e != nil; e = e.Next() {
-		do(e.Value.(*conn))
-	}
-	for c := range w.known {
-		do(c)
-	}
-}
-
 func (w *crowd) remove(c *conn) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -110,12 +99,12 @@ func Trust(w http.ResponseWriter) {
 	if !ok || own.conn.trusted {
 		return
 	}
-	c, crowd := own.conn, &own.conn.server.crowd
+	c := own.conn
 	c.trusted = true
-	crowd.mu.Lock()
-	defer crowd.mu.Unlock()
+	c.crowd.mu.Lock()
+	defer c.crowd.mu.Unlock()
 	if !c.dropped {
-		crowd.strangers.Remove(c.stranger)
-		crowd.known[c] = struct{}{}
+		c.crowd.strangers.Remove(c.stranger)
+		c.crowd.known[c] = struct{}{}
 	}
 }

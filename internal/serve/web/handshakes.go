@@ -9,11 +9,8 @@ package web
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"runtime"
-
-	"github.com/airpact/airpact/internal/base/rawtcp"
 )
 
 // turns holds an item for each turn that is taken.
@@ -28,7 +25,7 @@ func (t turns) giveBack() { <-t }
 type greeter struct {
 	net.Conn
 	turns turns
-	// Only the connection's owner uses these until the handshake has ended, and then none changes them.
+	// Only the connection's own goroutine uses these until the handshake has ended, and then none changes them.
 	ended, holding bool
 }
 
@@ -39,11 +36,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		g.endStep()
 		g.ended = true
 	}
-	n, err := c.Conn.Read(p)
-	if n > 0 && errors.Is(err, rawtcp.ErrNoNews) { // TLS has looked ahead.
-		return n, nil
-	}
-	return n, err
+	return c.Conn.Read(p)
 }
 
 func (g *greeter) Read(p []byte) (int, error) {

@@ -17,7 +17,7 @@ func TestPipelinedAnswersKeepTheirOrder(t *testing.T) {
 			_, _ = w.Write(make([]byte, size))
 		}
 	})
-	for _, firstBytes := range []int{0, 10, shortBytes + 1, 50_000} {
+	for _, firstBytes := range []int{0, 10, oneWriteBytes + 1, 50_000} {
 		answers := bufio.NewReader(dial(t, url, fmt.Sprintf(
 			"GET /first?%d HTTP/1.1\r\nHost: a\r\n\r\nGET /stream?%d HTTP/1.1\r\nHost: a\r\n\r\n", firstBytes, 2*GatherBytes)))
 		for _, want := range []string{"/first", "/stream"} {

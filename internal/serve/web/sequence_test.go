@@ -21,6 +21,9 @@ import (
 	_ "github.com/airpact/airpact/internal/base/effort" // It fixes rapid's seed.
 )
 
+// drainBytes is how much of an unread body fasthttp skips before it gives up the connection.
+const drainBytes = 256 << 10
+
 // exchange is one request, how it is sent, and what the handler does with it.
 type exchange struct {
 	method, target, token, note, body string
@@ -39,7 +42,7 @@ func drawExchange(t *rapid.T, n int) *exchange {
 	e := &exchange{
 		method: rapid.SampledFrom([]string{"PUT", "GET", "POST", "HEAD", "DELETE"}).Draw(t, "method"),
 		target: fmt.Sprintf("/%d?", oneOf("path", n, n, 0)), token: fmt.Sprint("token", n),
-		answerBytes: oneOf("answer", 10, 0, 100, shortBytes, shortBytes+1, 50_000, 10, 10, GatherBytes, GatherBytes+1, 10, 10),
+		answerBytes: oneOf("answer", 10, 0, 100, oneWriteBytes, oneWriteBytes+1, 50_000, 10, 10, GatherBytes, GatherBytes+1, 10, 10),
 		flushes:     rapid.IntRange(0, 15).Draw(t, "flush") == 7,
 	}
 	framing, frames, needed := e.drawBody(t, n)
@@ -65,7 +68,7 @@ func drawExchange(t *rapid.T, n int) *exchange {
 
 // drawBody returns the header that frames a body, the body as sent, and how much of that the answer waits for.
 func (e *exchange) drawBody(t *rapid.T, n int) (framing, frames string, needed int) {
-	size := rapid.SampledFrom([]int{-1, 100, 0, 1, 2, 5000, MaxHeaderBytes, MaxHeaderBytes + 2, 40_000, skipBytes + 9000, 100, -1}).Draw(t, "body")
+	size := rapid.SampledFrom([]int{-1, 100, 0, 1, 2, 5000, MaxHeaderBytes, MaxHeaderBytes + 2, 40_000, drainBytes + 9000, 100, -1}).Draw(t, "body")
 	if e.reads = -1; size < 0 {
 		return "", "", 0
 	}
@@ -106,7 +109,7 @@ func (e *exchange) String() string {
 func (e *exchange) long() bool { return e.headBytes > MaxHeaderBytes }
 
 func (e *exchange) mayEndConnection() bool {
-	return e.flushes || e.answerBytes > GatherBytes || e.reads >= 0 && len(e.body)-e.reads > skipBytes
+	return e.flushes || e.answerBytes > GatherBytes || e.reads >= 0 && len(e.body)-e.reads > drainBytes
 }
 
 func filled(text string, size int) string { return strings.Repeat(text, size/len(text)+1)[:size] }

@@ -1,32 +1,33 @@
-// Package web serves an http.Handler over HTTP/1.1, with no goroutine for a connection or a request that waits.
+// Package web serves an http.Handler through fasthttp.
 //
-// A request begins on a worker of package crew, beside others that arrived with it. A handler that
-// will wait should leave that worker, or better, return and go on later (pause.go). Its context
-// does not end when its client leaves. A handler that needs to know asks the socket.
+// net/http starts a goroutine for each request to watch its connection, and
+// wakes it again to stop it. That costs more than a small query does. Here a
+// request stays on its connection's goroutine, and its context does not end
+// when its client leaves. A handler that needs to know asks the socket.
 //
 // The server also bounds its connections (crowd.go) and the TLS handshakes that
 // it works on at once (handshakes.go), so that clients cannot starve the node's logs.
 //
 // A handler must not change its request's URL or headers, nor keep the request
-// or the writer after the request has ended: the connection uses them again.
+// or the writer after it returns: the connection uses them again.
 package web
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
+	"os"
+	"runtime/debug"
 	"time"
 
-	"github.com/airpact/airpact/internal/base/crew"
-	"github.com/airpact/airpact/internal/base/rawtcp"
+	"github.com/valyala/fasthttp"
 )
 
-// MaxHeaderBytes bounds a request's first line and headers together. A connection has a buffer of this size while it reads.
+// MaxHeaderBytes bounds a request's first line and headers together. Each connection has a buffer of this size.
 const MaxHeaderBytes = 16 << 10
 
 // Config is what a Server is made from.
@@ -48,91 +49,73 @@ var ErrLongHeader = errors.New("the request's line and headers are too long")
 // Server is an HTTP/1.1 server.
 type Server struct {
 	config Config
+	fast   fasthttp.Server
 	crowd  crowd
 	turns  turns
-	// working counts the listeners and connections that a shutdown waits for.
-	working  atomic.Int64
-	stopping atomic.Bool
-
-	mu        sync.Mutex
-	listeners []net.Listener
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	return &Server{config: config, turns: newTurns(), crowd: crowd{limit: connectionLimit(), known: map[*conn]struct{}{}}}
+	s := &Server{config: config, turns: newTurns(), crowd: crowd{limit: connectionLimit(), known: map[*conn]struct{}{}}}
+	s.fast = fasthttp.Server{
+		Handler: s.serve, ErrorHandler: s.refuse, ConnState: changed, Logger: quiet{config.Logger},
+		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
+		ReadBufferSize: MaxHeaderBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
+		// A body is left for the handler to read, once it has room for it.
+		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader: true, NoDefaultContentType: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
+	}
+	return s
 }
 
 // Serve takes a listener for TCP, and returns once the server is shut down or the listener is closed.
-// It outlasts a shortage of files.
 func (s *Server) Serve(listener net.Listener) error {
-	s.working.Add(1)
-	defer s.working.Add(-1)
-	s.mu.Lock()
-	s.listeners = append(s.listeners, listener)
-	s.mu.Unlock()
-	for !s.stopping.Load() {
-		switch err := s.accept(listener); {
-		case errors.Is(err, net.ErrClosed):
-			return nil
-		case err != nil:
-			s.config.Logger.Warn("cannot accept a client's connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
-		}
-	}
-	return closeListener(listener)
-}
-
-func (s *Server) accept(listener net.Listener) error {
-	s.turns.take() // It has its turn once every step that was waiting has had one.
-	s.turns.giveBack()
-	accepted, err := listener.Accept()
-	if err != nil {
-		return err
-	}
-	socket, err := rawtcp.Sweep(accepted.(*net.TCPConn))
-	if err != nil {
-		return err
-	}
-	c := &conn{Conn: socket, socket: socket, server: s}
-	c.writer, c.takeUpJob, c.resumeJob = writer{conn: c, header: http.Header{}}, c.takeUp, c.resume
-	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, RemoteAddr: socket.RemoteAddr().String()}
-	c.last.blank = blank.WithContext(s.config.ConnContext(context.Background(), socket))
-	if s.config.TLS != nil {
-		c.greeter = &greeter{Conn: socket, turns: s.turns}
-		c.Conn = tls.Server(c.greeter, s.config.TLS)
-	}
-	for _, unwanted := range s.crowd.add(c) {
-		_ = unwanted.socket.Close() // Its owner then finds it closed, and ends it.
-	}
-	s.working.Add(1)
-	crew.Go(c.begin)
-	return nil
+	return s.fast.Serve(acceptor{listener, &s.config, &s.crowd, s.turns})
 }
 
 // Shutdown stops taking requests, and waits for those in progress.
-func (s *Server) Shutdown(ctx context.Context) (err error) {
-	s.stopping.Store(true)
-	s.mu.Lock()
-	for _, listener := range s.listeners {
-		err = errors.Join(err, closeListener(listener))
+func (s *Server) Shutdown(ctx context.Context) error { return s.fast.ShutdownWithContext(ctx) }
+
+func (s *Server) serve(fast *fasthttp.RequestCtx) {
+	c := fast.Conn().(*conn)
+	c.idleSince.Store(busy)
+	if r, err := c.last.next(fast); err != nil {
+		s.refuse(fast, err)
+	} else {
+		s.handle(s.newWriter(fast), r)
 	}
-	s.mu.Unlock()
-	s.crowd.each((*conn).dismiss)
-	for s.working.Load() > 0 {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(5 * time.Millisecond):
-		}
-	}
-	return err
+	c.idleSince.Store(time.Now().UnixNano())
 }
 
-// closeListener takes a listener that its owner has closed already as no failure.
-func closeListener(listener net.Listener) error {
-	if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	return nil
+func (s *Server) handle(w *writer, r *http.Request) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if cause != http.ErrAbortHandler { //nolint:errorlint // It is a panic's value.
+				s.config.Logger.Error("a request failed", "error", cause, "stack", string(debug.Stack()))
+			}
+			w.detach()
+		}
+	}()
+	s.config.Handler.ServeHTTP(w, r)
+	w.finish()
 }
+
+func (s *Server) refuse(fast *fasthttp.RequestCtx, cause error) {
+	c := fast.Conn().(*conn)
+	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](cause); long {
+		cause = ErrLongHeader
+	}
+	if errors.Is(cause, os.ErrDeadlineExceeded) && !c.asking {
+		_ = c.Close() // The client has asked nothing, and would take an answer for its next request's.
+		return
+	}
+	w := s.newWriter(fast)
+	s.config.Refuse(w, cause)
+	w.finish()
+	c.lingers.Store(true)
+}
+
+// quiet takes fasthttp's complaints. Anyone can send nonsense or fail a handshake, at any rate, so that is no warning.
+type quiet struct{ logger *slog.Logger }
+
+func (q quiet) Printf(format string, args ...any) { q.logger.Debug(fmt.Sprintf(format, args...)) }

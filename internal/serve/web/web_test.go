@@ -72,7 +72,7 @@ func TestBodiesOfEverySizeComeBackWhole(t *testing.T) {
 				_, _ = w.Write(part.Next(300_000))
 			}
 		})
-		for _, size := range []int{0, 1, 2, shortBytes, shortBytes + 1, 4000, 4100, 16 << 10, 600_000, GatherBytes, GatherBytes + 1, 3_500_000} {
+		for _, size := range []int{0, 1, 2, oneWriteBytes, oneWriteBytes + 1, 4000, 4100, 16 << 10, 600_000, GatherBytes, GatherBytes + 1, 3_500_000} {
 			sent := make([]byte, size)
 			_, _ = rand.Read(sent)
 			for _, body := range []io.Reader{bytes.NewReader(sent), io.MultiReader(bytes.NewReader(sent))} { // with a length, and chunked

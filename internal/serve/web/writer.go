@@ -1,66 +1,83 @@
 package web
 
-// This file sends an answer.
-
 import (
+	"bufio"
+	"bytes"
+	"net"
 	"net/http"
-	"slices"
-	"strconv"
+	"net/http/httputil"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 const (
 	// GatherBytes is the longest answer that is sent whole, and the most of any that is copied at a time.
 	GatherBytes = 1 << 20
-	// shortBytes is the longest body that is taken to leave with the answer's head, so that nothing need linger for it.
-	shortBytes = 3 << 10
+	// oneWriteBytes is the longest body that fits in a connection's buffer beside its headers.
+	oneWriteBytes = 3 << 10
 )
 
-var outputs = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	bodies  = sync.Pool{New: func() any { return new(gathered) }}
+	framers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+)
 
-// writer gathers an answer, and sends it in one system call. One that is flushed
-// or grows long becomes a stream: it is sent in parts, and ends the connection.
+// gathered is what a handler has written and is not yet sent. No connection keeps one.
+type gathered struct{ bytes.Buffer }
+
+// SupportsBodyWriteTo spares fasthttp a copy.
+func (g *gathered) SupportsBodyWriteTo() bool { return true }
+
+func (g *gathered) Close() error {
+	g.Reset()
+	if g.Cap() <= 2*GatherBytes {
+		bodies.Put(g)
+	}
+	return nil
+}
+
+// writer gathers an answer for fasthttp to send. One that is flushed or grows
+// long becomes a stream: it is written to the connection directly, and ends it.
 type writer struct {
+	fast   *fasthttp.RequestCtx
 	conn   *conn
 	header http.Header
-	status int
-	// body is what has been written and not sent. It is nil while there is nothing, so no connection keeps one.
-	body               *[]byte
+	body   *gathered // nil while there is nothing
+
+	// timeout is how long sending each part may take, unless its handler sets a deadline.
+	timeout            time.Duration
 	streaming, chunked bool
 }
 
-func (w *writer) reset() {
-	clear(w.header)
-	w.conn.ownDeadline.Store(false)
-	w.status, w.streaming, w.chunked = http.StatusOK, false, false
+func (s *Server) newWriter(fast *fasthttp.RequestCtx) *writer {
+	c := fast.Conn().(*conn)
+	clear(c.writer.header)
+	c.ownDeadline.Store(false)
+	c.writer = writer{fast: fast, conn: c, header: c.writer.header, timeout: s.config.WriteTimeout}
+	return &c.writer
 }
 
 func (w *writer) Header() http.Header    { return w.header }
-func (w *writer) WriteHeader(status int) { w.status = status }
+func (w *writer) WriteHeader(status int) { w.fast.SetStatusCode(status) }
 
-func (w *writer) SetReadDeadline(t time.Time) error { return w.conn.SetReadDeadline(t) }
+func (w *writer) SetReadDeadline(t time.Time) error { return w.fast.SetReadDeadline(t) }
 
 func (w *writer) SetWriteDeadline(t time.Time) error {
 	w.conn.ownDeadline.Store(true)
-	return w.conn.SetWriteDeadline(t)
-}
-
-func (w *writer) gathered() *[]byte {
-	if w.body == nil {
-		w.body = outputs.Get().(*[]byte)
-	}
-	return w.body
+	return w.fast.SetWriteDeadline(t)
 }
 
 func (w *writer) Write(p []byte) (written int, _ error) {
 	for written < len(p) {
-		body := w.gathered()
-		part := p[written:min(len(p), written+GatherBytes+1-len(*body))]
-		*body = append(*body, part...)
+		if w.body == nil {
+			w.body = bodies.Get().(*gathered)
+		}
+		part := p[written:min(len(p), written+GatherBytes+1-w.body.Len())]
+		w.body.Write(part)
 		written += len(part)
-		if len(*body) > GatherBytes {
+		if w.body.Len() > GatherBytes {
 			if err := w.FlushError(); err != nil {
 				return written, err
 			}
@@ -69,141 +86,101 @@ func (w *writer) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
+// WhenSent calls done once the answer that w writes has gone to the kernel, or been given up.
+// That may be after its handler has returned. Call it last, and once.
+func WhenSent(w http.ResponseWriter, done func()) {
+	if own, ok := w.(*writer); ok {
+		own.conn.whenSent = done
+	} else {
+		done()
+	}
+}
+
 // FlushError is what http.ResponseController.Flush calls.
-func (w *writer) FlushError() error { return w.sendPart(false) }
+func (w *writer) FlushError() error { return w.send(false) }
 
-// sendPart writes to a stream.
-func (w *writer) sendPart(last bool) error {
-	var room [512]byte
-	before, body := room[:0], w.gathered()
+// send writes to a stream. An error stays in the bufio.Writer until its Flush.
+func (w *writer) send(last bool) error {
+	out := framers.Get().(*bufio.Writer)
+	defer framers.Put(out)
+	out.Reset(w.conn)
+	defer out.Reset(nil)
+	if !w.conn.ownDeadline.Load() {
+		_ = w.conn.SetWriteDeadline(time.Now().Add(w.timeout))
+	}
 	if !w.streaming {
-		length := w.declaredLength()
-		w.streaming, w.chunked = true, length == "" && !w.conn.last.isOld && w.mayHaveBody()
-		before = w.appendHead(before, length, true)
+		w.beginStream(out)
 	}
-	if w.chunked && w.sendsBody() {
-		if len(*body) > 0 {
-			before = append(strconv.AppendInt(before, int64(len(*body)), 16), "\r\n"...)
-			*body = append(*body, "\r\n"...)
-		}
-		if last {
-			*body = append(*body, "0\r\n\r\n"...)
-		}
-	}
-	return w.send(before)
-}
-
-// finish sends whatever is left of the answer, and reports whether another may follow it.
-func (w *writer) finish() (keep bool) {
-	c := w.conn
-	if w.streaming {
-		c.lingers = w.sendPart(true) == nil // A client that has gone is not told.
-		return false
-	}
-	size := len(*w.gathered())
-	length := w.declaredLength()
-	if size > 0 || w.sendsBody() {
-		length = strconv.Itoa(size)
-	}
-	closes := c.last.isLast || !c.last.body.mayBeSkipped() || c.server.stopping.Load()
-	closes = closes || slices.Contains(w.header["Connection"], "close")
-	c.lingers = size > shortBytes
-	var room [512]byte
-	return w.send(w.appendHead(room[:0], length, closes)) == nil && !closes
-}
-
-func (w *writer) declaredLength() string {
-	if declared := w.header["Content-Length"]; len(declared) > 0 {
-		return declared[0]
-	}
-	return ""
-}
-
-func (w *writer) mayHaveBody() bool {
-	return w.status >= http.StatusOK && w.status != http.StatusNoContent && w.status != http.StatusNotModified
-}
-
-func (w *writer) sendsBody() bool {
-	return w.mayHaveBody() && w.conn.last.request.Method != http.MethodHead
-}
-
-// appendHead appends the status and the headers. length is "" if it is not known.
-func (w *writer) appendHead(dst []byte, length string, closes bool) []byte {
-	dst = strconv.AppendInt(append(dst, "HTTP/1.1 "...), int64(w.status), 10)
-	dst = append(append(append(dst, ' '), http.StatusText(w.status)...), "\r\n"...)
-	dst = appendLine(dst, "Date", date())
-	for name, values := range w.header {
-		switch name {
-		case "Connection", "Content-Length", "Date", "Transfer-Encoding": // These are the server's own.
+	if body := w.body; body != nil {
+		defer body.Close()
+		w.body = nil
+		switch {
+		case w.fast.IsHead():
+		case w.chunked:
+			w.inOneWrite(body)
+			_, _ = body.WriteTo(httputil.NewChunkedWriter(out))
 		default:
-			for _, value := range values {
-				dst = appendLine(dst, name, value)
-			}
+			_, _ = body.WriteTo(out)
 		}
 	}
-	if w.chunked {
-		dst = appendLine(dst, "Transfer-Encoding", "chunked")
-	} else if length != "" && w.mayHaveBody() {
-		dst = appendLine(dst, "Content-Length", length)
+	if last && w.chunked && !w.fast.IsHead() {
+		_, _ = out.WriteString("0\r\n\r\n")
 	}
-	if closes {
-		dst = appendLine(dst, "Connection", "close")
-	} else if w.conn.last.isOld {
-		dst = appendLine(dst, "Connection", "keep-alive")
-	}
-	return append(dst, "\r\n"...)
+	return out.Flush()
 }
 
-// appendLine appends a header. Nothing in it can end its line.
-func appendLine(dst []byte, name, value string) []byte {
-	start := len(dst)
-	dst = append(append(append(dst, name...), ": "...), value...)
-	for i, b := range dst[start:] {
-		if b == '\r' || b == '\n' {
-			dst[start+i] = ' '
+func (w *writer) beginStream(out *bufio.Writer) {
+	w.detach()
+	w.copyHeader()
+	head := &w.fast.Response.Header
+	head.SetConnectionClose()
+	w.streaming = true
+	switch {
+	case w.header.Get("Content-Length") != "":
+	case w.fast.Request.Header.IsHTTP11():
+		w.chunked = true
+		head.SetContentLength(-1)
+	default:
+		head.SetContentLength(-2) // It ends with the connection.
+	}
+	_ = head.Write(out)
+}
+
+// inOneWrite sends a body in one system call, where a buffer would make two and TLS one for each record.
+func (w *writer) inOneWrite(body *gathered) {
+	if body.Len() > oneWriteBytes && !w.fast.IsHead() {
+		w.conn.socket.Gather(body.Len())
+	}
+}
+
+// detach has fasthttp close the connection without another word.
+func (w *writer) detach() {
+	w.fast.HijackSetNoResponse(true)
+	w.fast.Hijack(func(net.Conn) {})
+}
+
+func (w *writer) copyHeader() {
+	for name, values := range w.header {
+		for _, value := range values {
+			w.fast.Response.Header.Add(name, value)
 		}
 	}
-	return append(dst, "\r\n"...)
 }
 
-// send writes what has been gathered, with something before it.
-func (w *writer) send(before []byte) error {
-	body := w.gathered()
-	if w.body = nil; !w.sendsBody() {
-		*body = (*body)[:0]
+func (w *writer) finish() {
+	if w.streaming {
+		w.conn.lingers.Store(w.send(true) == nil) // A client that has gone is not told.
+		return
 	}
-	*body = slices.Insert(*body, 0, before...)
-	err := w.write(*body)
-	if *body = (*body)[:0]; cap(*body) <= 2*GatherBytes {
-		outputs.Put(body)
+	if !w.conn.ownDeadline.Load() {
+		// Unless a handler has set a deadline, fasthttp keeps the answer back while a
+		// pipelined request is served, and that request's stream would overtake it.
+		_ = w.SetWriteDeadline(time.Now().Add(w.timeout))
 	}
-	return err
-}
-
-// write makes one system call, where TLS would make one for each record.
-func (w *writer) write(p []byte) error {
-	c := w.conn
-	if !c.ownDeadline.Load() {
-		_ = c.socket.SetWriteDeadline(after(c.server.config.WriteTimeout)) // If that fails, so does the write.
+	w.copyHeader()
+	if w.body != nil {
+		w.conn.lingers.Store(w.body.Len() > oneWriteBytes)
+		w.inOneWrite(w.body)
+		w.fast.SetBodyStream(w.body, w.body.Len())
 	}
-	c.socket.Gather(len(p))
-	_, err := c.Write(p)
-	return err
-}
-
-type stamp struct {
-	second int64
-	text   string
-}
-
-var latestStamp atomic.Pointer[stamp]
-
-// date returns the present, as a header has it.
-func date() string {
-	now, s := time.Now(), latestStamp.Load()
-	if s == nil || s.second != now.Unix() {
-		s = &stamp{now.Unix(), now.UTC().Format(http.TimeFormat)}
-		latestStamp.Store(s)
-	}
-	return s.text
 }
