@@ -172,7 +172,6 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [client-packages](client-packages.md) | Clients in three languages, which leave a frozen node | In force |
 | [spreading](spreading.md) | How clients spread over a provider's nodes | Held back |
 | [http-server](http-server.md) | Why the server is built on fasthttp | In force |
-| [swept-reads](swept-reads.md) | Why a busy node looks at its callers' sockets once a millisecond | In force |
 | [json](json.md) | A strict decoder for the server, and a quick one for the client | In force |
 | [overload](overload.md) | Lanes that bounded each kind of request | Partly superseded by [admission](admission.md) |
 | [write-overload](write-overload.md) | Plans wait before the log, so that urgent calls can pass | Partly superseded by [admission](admission.md) |

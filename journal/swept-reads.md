@@ -1,26 +1,0 @@
-# Swept reads
-
-## The problem
-
-Go's poller wakes a thread for each request that arrives, and on a virtual machine that costs as much as a small query. A server that only held each call for a round took 83 µs a call, and put a thread to sleep 0.8 times for each. It also made three system calls where two would do, since the runtime makes a connection read once more before it may wait.
-
-## Choice
-
-Callers' sockets leave the runtime's poller for one of our own (`internal/base/rawtcp`). While many are active, one goroutine looks at all of them once a millisecond.
-
-- **A quiet node pays nothing.** Our poller is the only member of a second one, the bell, which the runtime watches. So an arrival wakes the sweeper at once. One `epoll_ctl` silences the bell when the node becomes busy.
-- **Busy means many sockets, and not many requests.** A client that asks again as soon as it is answered can make thousands of requests a second. Counting requests would call that busy, and then hold it to one thousand. So sweeps are paced once 48 different sockets have been active in 16 ms, until fewer than 32 are.
-- **A socket is read only when it has news.** A read that does not fill its buffer has emptied the socket. After an end, an error or urgent data that is not so, and such a socket is always read.
-- **Hang-ups and the age of a request** are still asked of the kernel, so they do not depend on when a sweep comes.
-
-## Libraries
-
-None was timed. They were judged by their documentation.
-
-| Library | Why not |
-|---|---|
-| cloudwego/netpoll | It has no TLS. Hertz, which is built on it, falls back to package `net` for TLS |
-| gnet | Its connections are driven by callbacks, and TLS is a separate project with three stars |
-| nbio | It has TLS and HTTP, but as a stack of its own, in place of `crypto/tls` and our bounds on connections and handshakes |
-
-All three are event loops that wait in the kernel for the next arrival. The gain here comes from not waiting there, and we found no option for that.
