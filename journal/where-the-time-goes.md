@@ -208,3 +208,7 @@ Fifteen nodes at scale 5, after the change, with every answer checked and none w
 |---|---|
 | Events in JSON, 30 s | No request failed: 75 ms at the median, and a p99 of 638. But mirrors sent 240 to 360 MB a second, streams had 849 resyncs, and delivery had a p99 of 3.9 s. So JSON does not carry scale 5. Scale 3 is the largest at which full events were carried, in the compact form |
 | A zone with the leader and a second seat is cut off, in the last 9 s of 45 | No request failed. The others had a leader within half a second, and siblings had the seats within 2.3 s. The longest write took 1,955 ms and the longest query 3,170. The generator's own sender no longer waits out its dials. Earlier in that run a host took up to three quarters of one generator's time, and its requests waited 6 s |
+
+## Do 25 providers meet their target now?
+
+No run has had 25 providers since the redesigns, and their 75 nodes starve one machine. Each provider gets one machine for its three nodes and its generator, [as before](runs-at-size.md#why-25-providers-miss), since only eight sites can have round trips of their own.
