@@ -212,3 +212,16 @@ Fifteen nodes at scale 5, after the change, with every answer checked and none w
 ## Do 25 providers meet their target now?
 
 No run has had 25 providers since the redesigns, and their 75 nodes starve one machine. Each provider gets one machine for its three nodes and its generator, [as before](runs-at-size.md#why-25-providers-miss), since only eight sites can have round trips of their own.
+
+**No.** These three runs of 2ec32229 lasted 62 s each, on machines of family 25. No request failed and no answer was wrong. All were void.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Clearance: typical; p99. The limit is about 50, and the target 75 | 54; 119 | 58; 110 | 56; 241 |
+| Query p99; the target is 55 | 94 | 83 | 201 |
+| The slowest 1% at their nodes: leader; book; applying | 72; 43; 24 | 77; 32; 23 | 146; 115; 163 |
+| Machines: computing; in the kernel; idle for the disk; otherwise idle, % | 22; 19; 2; 54 | 23; 20; 2; 54 | 22; 19; 2; 52 |
+| The most that one machine lost to its host, % | 19 | 15 | 35 |
+| The latest generator's p99 | 13 | 11 | 26 |
+
+The typical filing is near its limit, and the tail rose and fell with what the hosts took. No trace was taken, so the leader's own part in it is still not known.

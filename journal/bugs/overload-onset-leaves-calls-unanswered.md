@@ -16,3 +16,17 @@
 **Cost.** A burst of over a second's work loses its tail to 429 if its operator goes on sending meanwhile.
 
 **Tests.** `TestThoseWhoJoinedAsAnOverloadBeganAreRefusedOnceItShows`: without the fix the last refusal takes 2.0 s, and with it at most 1.13. `TestALongBurstThatNobodyFollowsIsServedWhole` guards the other side.
+
+## It came back through the rule for an overload that has passed
+
+The same test later failed in one run of CI, and then in 2 runs of 18 on a quiet machine. Each time 600 to 1,200 calls got no connection in 2 s. With the load raised, nearly all such calls were due in the overload's second or third second.
+
+**Cause.** [A later fix](shedding-outlasts-the-overload.md) hurries nobody once arrivals fall to under a quarter of their pace. But a client whose 1,024 connections are all taken sends only as fast as the node serves, and that looked like an overload that had passed. So its requests kept their connections for 2 s. That page had rejected another rule for this very reason.
+
+**Fix.** While an operator has 768 requests in progress at a node, fewer arrivals count for nothing. `TestAClientThatHasRunOutOfConnectionsStillGetsQuickRefusals` has refusals after 2.0 s without it, and within 1.16 s with it. A client with fewer connections can still meet the old wait.
+
+**Cost.** A burst of over 768 requests that has not drained after a second loses its tail, if its operator sends anything more meanwhile. Clients repeat those.
+
+**A wrong guess.** I first blamed the client, which serves its newest call once the oldest has waited 500 ms, and raised that to 1 s. With the load raised, 2 runs of 4 still failed, against 1 of 4.
+
+**Left.** On starved machines, with the load raised, a few runs lost 2 to 14 calls at once, some seconds in. Their errors were not kept. A client that repeats its calls would not notice.

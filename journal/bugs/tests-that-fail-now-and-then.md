@@ -24,3 +24,7 @@
 In one run of CI's `race` job, four tests of `serve/api` got 429 for one request each, after 10 to 18 s. They run on the real clock, and the node rightly refuses what it has not done by its deadline. The machine's load was 140 to 190, since two sets of fault scripts ran beside CI, and the package took 375 s where five earlier runs took 200 to 315. No assertion about an answer failed, and the tests are unchanged.
 
 In the same run `TestADroneKeepsItsPlaceUntilItReportsFromLater` was at its 36th seed of 40, under the race detector, when the guard against hung tests ended it after 25 minutes. That job gets only idle processors, and there were almost none. The test runs on simulated time, so the guard is no part of what it checks. It is now 45 minutes, which is still under the job's own limit.
+
+## The race detector itself crashed
+
+In the next run, `serve/api` ended with a failed check inside ThreadSanitizer, and no test's name. That fits the crash for which the provider's tests already run on one thread: two threads run the timers of one bubble at once. The API's tests have bubbles with whole pools in them too. So the `race` job now runs those tests of `serve/api` and `serve/f3548` on one thread each, and the rest as before. No test is left out.

@@ -78,3 +78,20 @@ func TestAnOverloadThatOnlyEasesSoonGetsQuickRefusalsAgain(t *testing.T) {
 		require.LessOrEqual(t, stages[2].longest("over_share"), shortPatience+3*sweepInterval)
 	})
 }
+
+// The client's connections fill in a third of a second. It then sends only as fast as the node serves.
+func TestAClientThatHasRunOutOfConnectionsStillGetsQuickRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connections = 1024
+		s := New(2)
+		var plans tally
+		for range 12_000 {
+			time.Sleep(time.Second / 3000)
+			if synctest.Wait(); s.InProgress(Write) < connections {
+				plans.send(s, "one", Write, 20*time.Millisecond)
+			}
+		}
+		plans.all.Wait()
+		require.LessOrEqual(t, plans.longest("over_share"), standsAfter+shortPatience+6*sweepInterval)
+	})
+}
