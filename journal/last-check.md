@@ -92,3 +92,7 @@ A second person repeated the check on e96a7cf0, with seeds 7901 and 7902, at a l
 One failure was new: a lone provider's successor now needs `--alone`. Eight of the 345 first ran on a Python that lacked a package, and passed on one that has it.
 
 **Three tests had been [changed to mend flakes](bugs/tests-that-fail-now-and-then.md).** The wait in `providertest.New` changes no assertion. The webhook's test has the same assertions, and over 30 runs it covers the same statements of the provider, its records and its webhooks as before. The pods' test still demands that no pod is ready, and that the refusal names charter 3. But it now takes either of two refusals, so it no longer fails if the first one, in `lacksHistory`, is removed. Nor do the quick tests of the core and its simulation. That guard needs a test of its own.
+
+## After the last fix
+
+One rule of admission changed after those runs: [refusals stay quick for a client that has run out of connections](bugs/overload-onset-leaves-calls-unanswered.md). The outsider's check was repeated on that build, d759d6e2, with seed 8801. It judged 63,484 calls, a restore and a fork, saw all six planted faults, and found nothing wrong. The lists of scripts were not run again, and the published figures are from before that change.

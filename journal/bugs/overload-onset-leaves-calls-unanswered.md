@@ -23,7 +23,7 @@ The same test later failed in one run of CI, and then in 2 runs of 18 on a quiet
 
 **Cause.** [A later fix](shedding-outlasts-the-overload.md) hurries nobody once arrivals fall to under a quarter of their pace. But a client whose 1,024 connections are all taken sends only as fast as the node serves, and that looked like an overload that had passed. So its requests kept their connections for 2 s. That page had rejected another rule for this very reason.
 
-**Fix.** While an operator has 768 requests in progress at a node, fewer arrivals count for nothing. `TestAClientThatHasRunOutOfConnectionsStillGetsQuickRefusals` has refusals after 2.0 s without it, and within 1.16 s with it. A client with fewer connections can still meet the old wait.
+**Fix.** While an operator has 768 requests in progress at a node, fewer arrivals count for nothing. `TestAClientThatHasRunOutOfConnectionsStillGetsQuickRefusals` has refusals after 2.0 s without it, and within 1.16 s with it. On a quiet machine the real test then passed 18 runs of 18, in turn with a build without the fix that passed 16. A client with fewer connections can still meet the old wait.
 
 **Cost.** A burst of over 768 requests that has not drained after a second loses its tail, if its operator sends anything more meanwhile. Clients repeat those.
 
