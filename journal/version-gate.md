@@ -44,7 +44,7 @@ Those that have not upgraded stop, so the signers must be able to certify alone:
 
 ### The book
 
-A straggler could close altogether. But a provider that had upgraded one node of three would then lose its book's majority. So only its index stops, and the book's gate waits for every sibling.
+A straggler could close altogether. But a provider that had upgraded one node of three would then lose its book's majority. So only its index stops, and the book's gate waited for every sibling. It now [waits for most](bugs/book-gate-waits-for-a-node-that-is-down.md).
 
 A hash of the book's content needs the old value at every put, and a scan at every range deletion. We chain the writes that took effect instead. That costs no read, and differs from the first transaction that siblings decide differently. It does not notice a record that changes by itself and is never tested; tables' checksums cover damage. Siblings replay 280435f's commands from different snapshots, so the hash starts with the first command of format 2.
 

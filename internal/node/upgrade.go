@@ -35,7 +35,7 @@ func (n *node) describeUpgrade() *client.Upgrade {
 	return u
 }
 
-// passBookGate brings the book to the pool's version, once that cannot be undone and every sibling runs it.
+// passBookGate brings the book to the pool's version, once that cannot be undone and the book can run without its stragglers.
 // Until then a straggler goes on voting in the book, so that one upgraded node can serve for its provider.
 func (n *node) passBookGate(ctx context.Context) {
 	pact := n.charters.Present
@@ -47,7 +47,7 @@ func (n *node) passBookGate(ctx context.Context) {
 	if n.book.PoolVersion() >= pact.InForce() || own == nil || n.settledVersion < pact.InForce() {
 		return
 	}
-	if len(n.census.Lacking(own, pact.InForce())) > 0 {
+	if !n.census.MostRun(own, pact.InForce()) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberChoreInterval)

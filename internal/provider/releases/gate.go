@@ -9,12 +9,33 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// Lacking names the nodes of a provider that are not known to run a version.
-func (c *Census) Lacking(p *charter.Provider, v versions.Pool) (names []string) {
+// lacking names the nodes of a provider that are not known to run a version.
+func (c *Census) lacking(p *charter.Provider, v versions.Pool) (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range p.Nodes {
 		if c.programs[n.Name].Newest < v {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// MostRun reports whether most of this provider's nodes are up and run a version. The book's gate stops the rest.
+// It must not wait for them, since one may be away for days.
+func (c *Census) MostRun(own *charter.Provider, v versions.Pool) bool {
+	return len(own.Nodes)-len(c.notRunning(own, v)) >= majorityOf(own)
+}
+
+func majorityOf(p *charter.Provider) int { return len(p.Nodes)/2 + 1 }
+
+// notRunning names this provider's nodes that lack a version, or are down.
+func (c *Census) notRunning(own *charter.Provider, v versions.Pool) (names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range own.Nodes {
+		down := n.Name != c.config.Node && c.rounds-c.heardIn[n.Name] > listenRounds
+		if down || c.programs[n.Name].Newest < v {
 			names = append(names, n.Name)
 		}
 	}
@@ -47,7 +68,7 @@ func (c *Census) poolWaitsFor(pact *charter.Charter) string {
 	next, needed := pact.InForce()+1, pact.GateSignatures()
 	var behind []string
 	for i, p := range pact.Providers {
-		if len(c.Lacking(&pact.Providers[i], next)) > 0 {
+		if len(c.lacking(&pact.Providers[i], next)) > 0 {
 			behind = append(behind, p.ID)
 		}
 	}
@@ -62,8 +83,9 @@ func (c *Census) poolWaitsFor(pact *charter.Charter) string {
 }
 
 func (c *Census) bookWaitsFor(own *charter.Provider, v versions.Pool) string {
-	if lacking := c.Lacking(own, v); len(lacking) > 0 {
-		return fmt.Sprintf("The gate of the book of %s waits for these nodes to run version %d: %s.", own.ID, v, strings.Join(lacking, ", "))
+	behind := c.notRunning(own, v)
+	if more := majorityOf(own) - (len(own.Nodes) - len(behind)); more > 0 {
+		return fmt.Sprintf("The gate of the book of %s waits for %d of these nodes to run version %d: %s.", own.ID, more, v, strings.Join(behind, ", "))
 	}
 	if !c.config.BookRuns() { // A book that is lost has no version to speak of, and status says what that waits for.
 		return ""

@@ -48,6 +48,8 @@ type Census struct {
 	// programs has each node's last known program, so that of a node that is down too.
 	programs map[string]Program
 	rounds   int // of telling, so far
+	// heardIn has the round in which each sibling last spoke.
+	heardIn map[string]int
 }
 
 const (
@@ -62,7 +64,7 @@ var releasePattern = regexp.MustCompile(`^[!-~]{1,100}$`)
 
 // New returns a census that knows only its own node.
 func New(config Config) *Census {
-	return &Census{config: config, programs: map[string]Program{config.Node: config.Program}}
+	return &Census{config: config, programs: map[string]Program{config.Node: config.Program}, heardIn: map[string]int{}}
 }
 
 // Run tells the other nodes what this provider's nodes run, until ctx ends.
@@ -88,6 +90,7 @@ func (c *Census) tell() {
 			own[name] = program
 		case p == nil:
 			delete(c.programs, name)
+			delete(c.heardIn, name)
 		}
 	}
 	c.mu.Unlock()
@@ -113,6 +116,9 @@ func (c *Census) Hear(from, provider string, message []byte) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if provider == c.config.Provider {
+		c.heardIn[from] = c.rounds
+	}
 	for _, n := range p.Nodes {
 		believed := n.Name == from || provider != c.config.Provider
 		if believed && releasePattern.MatchString(told[n.Name].Release) {

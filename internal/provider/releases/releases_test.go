@@ -62,3 +62,25 @@ func TestALostBookIsNotSaidToWaitForAGate(t *testing.T) {
 		require.Equal(t, runs, c.Describe(4).Waiting != "")
 	}
 }
+
+func TestABooksGateNeedsMostOfItsNodesUpAndUpgraded(t *testing.T) {
+	c, _ := newCensus(false)
+	c.config.Charter().SetInForce(5)
+	c.programs["a1"] = Program{"v2", 5}
+	own := c.config.Charter().Provider("a")
+	own.Nodes = append(own.Nodes, charter.Node{Name: "a3"})
+	upgraded := []byte(`{"a2":{"release":"v2","newest":5}}`)
+
+	c.Hear("a3", "a", []byte(`{"a3":{"release":"v1","newest":4}}`))
+	require.False(t, c.MostRun(own, 5))
+	require.Equal(t, "The gate of the book of a waits for 1 of these nodes to run version 5: a2, a3.", c.Describe(4).Waiting)
+	c.Hear("a2", "a", upgraded)
+	require.True(t, c.MostRun(own, 5))
+
+	for range listenRounds + 1 {
+		c.tell()
+	}
+	require.False(t, c.MostRun(own, 5), "a2 is down, so the book cannot spare a3")
+	c.Hear("a2", "a", upgraded)
+	require.True(t, c.MostRun(own, 5))
+}

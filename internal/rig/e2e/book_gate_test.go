@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,15 +12,18 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/node"
 )
 
-// startThreeInVersion4 also returns the folders of the first two providers.
-func startThreeInVersion4(t *testing.T) (p *pool.Pool, dirs []string) {
+func startThreeInVersion4(t *testing.T) (p *pool.Pool, dirs []string) { return startThreeIn(t, 4, 1) }
+
+// startThreeIn starts three providers in a pool version. It also returns the folders of the first two.
+func startThreeIn(t *testing.T, version versions.Pool, nodesEach int) (p *pool.Pool, dirs []string) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	p = newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
-	p.Charter.SetInForce(4)
+	p = newPool(t, pool.Options{Nodes: nodesEach, Regions: pool.Larkmoor()[:3]})
+	p.Charter.SetInForce(version)
 	for _, n := range p.Nodes {
 		dirs = append(dirs, filepath.Dir(n.Dir))
 		for _, dir := range []string{n.Dir, filepath.Dir(n.Dir)} {
@@ -27,7 +32,7 @@ func startThreeInVersion4(t *testing.T) (p *pool.Pool, dirs []string) {
 	}
 	require.NoError(t, p.Start(patient(t)))
 	awaitAssurance(t, client.Certified, p.Nodes...)
-	return p, dirs[:2]
+	return p, slices.Compact(dirs)[:2]
 }
 
 func hasBookInVersion5(s *client.Status) bool { return s.Ready && s.Upgrade.BookVersion == 5 }
@@ -57,4 +62,26 @@ func TestABookPassesTheGateOfAPoolThatHasForfeited(t *testing.T) {
 	airpact(t, "charter", "apply", "--dir", dirs[0], "--forfeit", signedAmendment(t, dirs, "--remove", p.Nodes[2].Provider))
 	amend(t, dirs, "--pool-version", "5")
 	awaitStatus(t, nodeClient(t, p.Nodes[0]), "the book has passed its gate", hasBookInVersion5)
+}
+
+func TestABookPassesTheGateWhileOneOfItsNodesIsDown(t *testing.T) {
+	p, signers := startThreeIn(t, versions.Newest-1, 3)
+	staying, away := p.Nodes[6:8], p.Nodes[8]
+	requireHealthy(t, p.Nodes...)
+	away.Stop()
+	for _, n := range staying { // As at an upgrade, each forgets which program its sibling ran.
+		n.Stop()
+		require.NoError(t, n.Start())
+		awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
+	}
+	amend(t, signers, "--pool-version", fmt.Sprint(versions.Newest))
+	hasPassed := func(s *client.Status) bool { return s.Ready && s.Upgrade.BookVersion == int(versions.Newest) }
+	for _, n := range staying {
+		awaitNode(t, n, "has passed the book's gate", hasPassed)
+	}
+	flight := file(t, nodeClient(t, staying[0]), 1)
+
+	require.NoError(t, away.Start())
+	awaitNode(t, away, "has passed the book's gate", hasPassed)
+	require.NoError(t, errOf(nodeClient(t, away).Flight(patient(t), flight.ID)))
 }

@@ -193,10 +193,6 @@ func (p *twoPrograms) rollThroughGate(nextVersion int, beforeGate, afterGate fun
 	p.awaitGate(first, "an amendment with 4 signatures. It will stop the older nodes of "+last[0].Provider)
 	p.awaitVersions(nextVersion-1, nextVersion-1, p.Nodes...)
 	last[1].Stop()
-	load.options.Version5 = nextVersion == 6
-	if nextVersion == 5 {
-		load.options.Version4Until = time.Now()
-	}
 	applied := make(chan error, 1)
 	go func() { applied <- p.apply(gate) }()
 	for saved, began := filepath.Join(first.Dir, node.CharterFile), time.Now(); len(applied) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {
@@ -250,13 +246,17 @@ func (p *twoPrograms) rollThroughGate(nextVersion int, beforeGate, afterGate fun
 	require.Contains(t, first.LastWords(), "needs a later release")
 	p.start(p.later, first)
 
-	t.Log("The stragglers upgrade, catch up, and take their book through its gate.")
-	for _, n := range last[:2] {
-		awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool { return allAgree(s.Book) })
-		n.Stop()
-		p.start(p.later, n)
-		awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
-	}
+	t.Log("One straggler upgrades and catches up, and the book passes its gate without the other.")
+	awaitNode(t, last[2], "hears all of its book's seats vote", func(s *client.Status) bool { return allAgree(s.Book) })
+	last[0].Stop()
+	p.start(p.later, last[0])
+	p.awaitVersions(nextVersion, nextVersion, last[0], last[2])
+	p.requireStraggles(last[1])
+	load.awaitMore(t, 20)
+
+	t.Log("The last straggler upgrades.")
+	last[1].Stop()
+	p.start(p.later, last[1])
 	p.awaitVersions(nextVersion, nextVersion, p.Nodes...)
 	p.awaitAgreement(p.Nodes...)
 	load.awaitMore(t, 20)
