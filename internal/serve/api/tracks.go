@@ -43,7 +43,7 @@ func (c *Call) answerFile(contentType string, write func(io.Writer) error) error
 		return err
 	}
 	c.Writer.Header().Set("Content-Type", contentType)
-	_, err := download{c}.Write(file.Bytes())
+	_, err := c.Writer.Write(file.Bytes())
 	return err
 }
 
