@@ -85,21 +85,21 @@ func TestAnEndBySecretCanBeRepeatedAtARival(t *testing.T) {
 	})
 }
 
-func TestAnActivationFromBeforeTheGateIsNotCalledRefusedAfterIt(t *testing.T) {
+func TestAnActivationFromBeforeTheGateIsJudgedByThePlanInForce(t *testing.T) {
 	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(4) }}, func(w world) {
 		n := w.Node("alpha-1")
 		token := w.file(n, operator, "f", w.request(0.01)).Entry.Token.String()
 		activate := func(repeats uint64) (*provider.Flight, error) {
-			origin := attempts.Origin{Basis: n.Index.Seq(), Stated: true, Call: "take off", Repeats: repeats}
-			return n.Activate(attempts.WithOrigin(w.Context(), origin), operator, "f", token)
+			return n.Activate(w.try(n, "take off", repeats), operator, "f", token)
 		}
 		basis := n.Index.Seq()
 		f, err := activate(0)
 		require.NoError(w, err)
-		w.file(n, operator, "f", replacing(f, w.request(0.02)))
+		changed := w.file(n, operator, "f", replacing(f, w.request(0.02)))
 		w.amend(func(c *charter.Charter) { c.SetInForce(5) })
 		w.wait(time.Second)
-		w.fails(http.StatusGatewayTimeout, errorOf(activate(basis)))
+		w.fails(http.StatusPreconditionFailed, errorOf(activate(basis)))
 		w.fails(http.StatusPreconditionFailed, errorOf(activate(n.Index.Seq())))
+		require.Equal(w, changed.Entry.Token, w.read(n, "f").Entry.Token)
 	})
 }

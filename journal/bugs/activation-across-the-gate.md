@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `provider.TestAnActivationFromBeforeTheGateIsNotCalledRefusedAfterIt`.
+**Test.** None now. The fix was [withdrawn](repeated-activation-clears-a-slot-that-is-gone.md), and 412 is the right answer.

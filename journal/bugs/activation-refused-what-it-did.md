@@ -11,3 +11,5 @@
 **Cost.** Eight bytes in the command. Activations share the memory of filings, so a busy node forgets both sooner, and then answers such a repeat 504.
 
 **Test.** `api.TestARepeatWithAKeyDoesNotUndoWhatAColleagueDid`.
+
+**Withdrawn.** The first verdict could show [a slot that a rival had taken since](repeated-activation-clears-a-slot-that-is-gone.md).

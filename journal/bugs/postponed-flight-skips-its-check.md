@@ -12,4 +12,4 @@
 
 **Test.** `index.TestAPostponedFlightIsCheckedAgainBeforeItTakesOff`, at both versions. The checker of fault runs now takes a 409 for such an activation, and still demands that its conflicts are real.
 
-**What a test of the fix found.** The second activation was still a repeat in two ways. It passed a suspension, since the provider let any flying flight through. And its keyed repeat got 412 after another change, since only a first activation's call was remembered. Both now ask the index whether the flight awaits its check. See `provider.TestASuspensionStopsTheActivationOfAPostponedFlight` and `index.TestTheActivationOfAPostponedFlightIsRememberedForItsRepeat`.
+**What a test of the fix found.** The second activation was still a repeat in two ways. It passed a suspension, since the provider let any flying flight through. And its keyed repeat got 412 after another change, since only a first activation's call was remembered. Both now ask the index whether the flight awaits its check. See `provider.TestASuspensionStopsTheActivationOfAPostponedFlight`. The second half was [withdrawn](repeated-activation-clears-a-slot-that-is-gone.md).

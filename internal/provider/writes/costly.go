@@ -92,11 +92,15 @@ func (w *Writer) judgeAlone(ctx context.Context, reader *index.Reader, c *index.
 	return v, nil
 }
 
-// Activate is Decide for c, which takes a ticket once it is Costly.
-func (w *Writer) Activate(ctx context.Context, call Call, class replica.Class, c *index.Activate) (*index.Verdict, error) {
+// Activate is Decide for c, which takes a ticket once it is Costly. check may refuse each attempt. It runs after
+// the attempt has taken its basis, so the fence lets the attempt activate no later plan than check has seen.
+//
+// A repeat is judged like a new call, and never gets its first try's answer. The flight may have moved since,
+// and that answer would tell its pilot to take off in a slot that a rival now holds.
+func (w *Writer) Activate(ctx context.Context, call Call, class replica.Class, c *index.Activate, check func() error) (*index.Verdict, error) {
 	return w.Decide(ctx, call, Commands{Class: class, Build: func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		c.Basis = basis
-		return c, nil
+		return c, check()
 	}, Again: func(v *index.Verdict) bool {
 		if v.Outcome != index.Costly {
 			return IsTemporary(v)

@@ -93,7 +93,7 @@ func (w *Writer) Decide(ctx context.Context, call Call, commands Commands) (*ind
 	if err != nil {
 		return nil, fail.Explain(err)
 	}
-	return w.Repeats.orEarlierVerdict(call, command, v)
+	return w.Repeats.orEarlierChange(call, command, v)
 }
 
 // setAnswerBy dates a command that may let a drone into some sky. The index then allows for

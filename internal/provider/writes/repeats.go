@@ -35,9 +35,6 @@ func (r *Repeats) name(call Call, command index.Command) error {
 	if flight, ok := command.(*index.Commit); ok && name == nil && key != "" {
 		flight.Call = r.changeName(key)
 	}
-	if activation, ok := command.(*index.Activate); ok && key != "" {
-		activation.Call = r.changeName(key)
-	}
 	if name == nil || key == "" {
 		return nil
 	}
@@ -103,7 +100,7 @@ func (r *Repeats) OrEarlierAnswer(call Call, refusal error) (*index.Entry, error
 	return nil, refusal
 }
 
-// changeName names a call that files or activates a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
+// changeName names a call that files a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
 // and its repeat is judged like any request.
 func (r *Repeats) changeName(key string) uint64 { return r.secret.CallName("change\x00" + key) }
 
@@ -118,7 +115,7 @@ func (r *Repeats) GrantedBefore(call Call, id index.ID) *index.Verdict {
 			return v
 		}
 	}
-	return r.FiledBefore(call, id)
+	return r.filedBefore(call, id)
 }
 
 // WasGranted reports whether this node knows that an earlier try of a request's call was granted, whatever it asked for.
@@ -131,8 +128,8 @@ func (r *Repeats) WasGranted(call Call) bool {
 	return isGranted(r.id, r.secret.CallName(key)) || isGranted(r.id, r.changeName(key)) || isGranted(index.FilingsOf(r.id), r.changeName(key))
 }
 
-// FiledBefore returns the verdict with which an earlier try of a request's call filed a flight, or nil. It is as for a repeat.
-func (r *Repeats) FiledBefore(call Call, id index.ID) *index.Verdict {
+// filedBefore returns the verdict with which an earlier try of a request's call filed a flight, or nil. It is as for a repeat.
+func (r *Repeats) filedBefore(call Call, id index.ID) *index.Verdict {
 	key, repeats := call.Origin.Named()
 	if repeats == 0 {
 		return nil
@@ -168,21 +165,13 @@ func (r *Repeats) mayHaveFiled(call Call, filing *index.Commit) bool {
 	}
 }
 
-// orEarlierVerdict passes on the verdict on a call's last command, unless an earlier try of the call has caused that refusal.
-func (r *Repeats) orEarlierVerdict(call Call, command index.Command, v *index.Verdict) (*index.Verdict, error) {
-	if _, activates := command.(*index.Activate); activates {
-		return r.orEarlierActivation(call, v)
-	}
-	return r.orEarlierChange(call, command, v)
-}
-
 // orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made,
 // or asks for the token of a flight that an earlier try may have filed.
 func (r *Repeats) orEarlierChange(call Call, command index.Command, v *index.Verdict) (*index.Verdict, error) {
 	key, repeats := call.Origin.Named()
 	commit, isCommit := command.(*index.Commit)
 	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken {
-		if earlier := r.FiledBefore(call, commit.ID); earlier != nil && earlier.Entry.Fingerprint == commit.Fingerprint {
+		if earlier := r.filedBefore(call, commit.ID); earlier != nil && earlier.Entry.Fingerprint == commit.Fingerprint {
 			return earlier, nil
 		} else if r.mayHaveFiled(call, commit) {
 			return nil, ErrFilingOvertaken
@@ -208,27 +197,6 @@ func PlannedSinceFirstTry(call Call, e *index.Entry) bool {
 		return false
 	}
 	return !e.State.Closed() && e.PlannedOn > repeats
-}
-
-// orEarlierActivation passes on the verdict on an activation, unless that refuses a call which has activated the flight
-// before its plan was changed. A flight that has closed since stays Gone, so that no drone takes off for it.
-func (r *Repeats) orEarlierActivation(call Call, v *index.Verdict) (*index.Verdict, error) {
-	key, repeats := call.Origin.Named()
-	refused := v.Outcome == index.WrongToken || v.Outcome == index.Refused
-	isFlying := v.Entry != nil && v.Entry.State.Flying()
-	if repeats == 0 || !refused || !isFlying {
-		return v, nil
-	}
-	switch earlier, sure := r.index.RecallActivation(r.id, r.changeName(key), repeats); {
-	case !sure:
-		return nil, fail.ErrCallForgotten
-	case earlier != nil:
-		answer, e := *earlier, *earlier.Entry
-		e.Seal, e.PassHash = v.Entry.Seal, v.Entry.PassHash // A revocation may have replaced the pass.
-		answer.Entry = &e
-		return &answer, nil
-	}
-	return v, nil
 }
 
 // Earlier returns the verdict on an earlier try of a request's call, or nil. Its error says that this node cannot tell.

@@ -141,13 +141,15 @@ func TestAClosedPadRefusesALateActivation(t *testing.T) {
 	})
 }
 
-func TestTheActivationOfAPostponedFlightIsRememberedForItsRepeat(t *testing.T) {
+func TestNoActivationIsRememberedForItsRepeat(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, minute)))
 	p.must(Done, "a", flight("f", pad(20*minute, 21*minute)).over(f))
 	p.must(Repeated, "a", &Activate{ID: f.ID, Named: Named{Call: 7}})
-	earlier, _ := p.Recall(FilingsOf("a"), 7, 1)
-	require.NotNil(t, earlier)
+	for _, party := range []string{"a", FilingsOf("a")} {
+		earlier, _ := p.Recall(party, 7, 1)
+		require.Nil(t, earlier)
+	}
 }
 
 func TestAStopOnTheWayPostponesNoFlight(t *testing.T) {

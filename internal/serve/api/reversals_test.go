@@ -84,7 +84,7 @@ func (s scene) flightReversals() map[string][]reversal {
 			{before: []try{file}, call: sendWithToken("PUT", "/v1/flights/g", plan(pad(4))), reverse: replan},
 		},
 		"PUT /v1/shifts/{id}":            {{before: []try{file}, call: shiftBy("later", "g", 60), reverse: shiftBy("sooner", "g", -60)}},
-		"POST /v1/flights/{id}/activate": {{before: []try{file}, call: sendWithToken("POST", "/v1/flights/g/activate", nil), reverse: replan}},
+		"POST /v1/flights/{id}/activate": {{before: []try{file}, call: sendWithToken("POST", "/v1/flights/g/activate", nil), reverse: replan, refused: 412}},
 		"DELETE /v1/flights/{id}":        {{call: cancel, reverse: launch, refused: 404}, {before: []try{file}, call: cancel, reverse: takeItsSky}},
 		"POST /v1/flights/{id}/end":      {{call: end, reverse: launch, refused: 404}, {before: []try{launch}, call: end, reverse: takeItsSky}},
 		"POST /v1/flights/{id}/declare":  {{before: []try{contingent}, call: recovered, reverse: contingent}, {call: contingent, reverse: recovered}},
