@@ -65,7 +65,7 @@
 //   - Take-offs, and ways out of closed sky: takeoff.go, way_out.go and way_out_room.go.
 //   - Their states and hazards: aloft.go, then alarm.go, drawn.go, pads.go, declare.go, reach.go and redate.go.
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on
-//     searches, and account.go and quota.go on what it holds.
+//     searches, shares.go on alarms and expiry, and account.go and quota.go on what it holds.
 //   - The charter, closed regions, restrictions and ids: rules.go, departed.go, notice.go and deeds.go.
 //   - Editions of geozones: sheaves.go, switch.go, instalments.go and sets.go.
 //   - What the ASTM F3548 registry, which wraps the index, needs of it: learn.go and offnominal.go.
