@@ -23,7 +23,7 @@ import (
 
 // crossing is the arguments of a command about one flight over Larkmoor.
 func crossing(command string, more ...string) []string {
-	return append([]string{command, "--via=-97.05,38.5,520", "--via=-97.03,38.5,520", "--above=ellipsoid", "--speed=20", "--depart", departure.Format(time.RFC3339)}, more...)
+	return append([]string{command, "--via=-97.05,38.5,520", "--via=-97.03,38.5,520", "--above=ellipsoid", "--ground=370,390", "--speed=20", "--depart", departure.Format(time.RFC3339)}, more...)
 }
 
 func decoded[T any](t *testing.T, args ...string) (value T) {
@@ -50,13 +50,22 @@ func TestOperatorCommands(t *testing.T) {
 	t.Run("watch", testCommandsWatch)
 	t.Run("a replaced plan keeps its priority", func(t *testing.T) {
 		fly := func(more ...string) int {
-			args := append([]string{"fly", "--via=-97.3,38.3,520", "--via=-97.29,38.3,520", "--above=ellipsoid", "--speed=20", "--depart=+2h", "--as=emergency", "--id=ranked"}, more...)
+			args := append([]string{"fly", "--via=-97.3,38.3,520", "--via=-97.29,38.3,520", "--above=ellipsoid", "--ground=370,390", "--speed=20", "--depart=+2h", "--as=emergency", "--id=ranked"}, more...)
 			return decoded[client.Flight](t, args...).Priority
 		}
 		require.Equal(t, 5, fly("--priority=5"))
 		require.Equal(t, 5, fly("--replace"))
 		require.Equal(t, 0, fly("--replace", "--priority=0"))
 		airpact(t, "cancel", "--as=emergency", "ranked")
+	})
+	t.Run("a drone in the air is not asked for the ground", func(t *testing.T) {
+		line := []string{"fly", "--id=aloft", "--via=-97.3,38.2,520", "--via=-97.29,38.2,520", "--above=ellipsoid", "--speed=20"}
+		refused(t, "--ground-elevation", line...)
+		airpact(t, append(line, "--takes-off=false", "--lands=false")...)
+		airpact(t, "activate", "aloft")
+		volumes := decoded[client.Flight](t, append(line, "--replace")...).Volumes
+		require.Less(t, volumes[len(volumes)-1].FloorM, -420.0)
+		airpact(t, "end", "aloft")
 	})
 	t.Run("credentials", func(t *testing.T) {
 		url := "--url=" + p.Nodes[0].URL
@@ -142,7 +151,7 @@ func testCommandsFiles(t *testing.T) {
 	refused(t, "--altitude", "check", line)
 	refused(t, "--speed must be between", "check", line, "--speed=-1", "--altitude=500")
 	refused(t, "--above", "check", line, "--speed=15", "--altitude=500")
-	require.Contains(t, airpact(t, "check", line, "--speed=15", "--altitude=500", "--above=ellipsoid"), "340 to 510 m")
+	require.Contains(t, airpact(t, "check", line, "--speed=15", "--altitude=500", "--above=ellipsoid", "--ground=370,390"), "360 to 510 m")
 	pilots := []string{"check", line, "--speed=15", "--altitude=60", "--takeoff-elevation=420"}
 	refused(t, "set --above to takeoff", pilots...)
 	refused(t, "--takes-off", append(pilots, "--above=takeoff")...)
@@ -150,7 +159,7 @@ func testCommandsFiles(t *testing.T) {
 	require.Contains(t, airpact(t, append(pilots, "--above=takeoff")...), "48 to 72 m above take-off")
 	require.Contains(t, airpact(t, append(pilots, "--above=takeoff", "--show-above=sea_level")...), "468 to 492 m above sea level")
 	largest := `{"type": "LineString", "coordinates": [[-97.2, 38.3, 500], [-97.2, 38.31, 500]]}`
-	require.Contains(t, airpact(t, "check", saved(t, largest+strings.Repeat("\n", 4<<20-len(largest))), "--speed=15", "--above=ellipsoid"), "340 to 510 m")
+	require.Contains(t, airpact(t, "check", saved(t, largest+strings.Repeat("\n", 4<<20-len(largest))), "--speed=15", "--above=ellipsoid", "--ground=370,390"), "360 to 510 m")
 	refused(t, "is empty", "check", saved(t, ""))
 
 	want := plan(7)

@@ -80,7 +80,7 @@ func aNewRouteAsksForItsDeparture(d *desk) {
 func anOpenPlanHasNotDeparted(d *desk) {
 	marginS := 600.0
 	d.file(d.own, "early", client.FlightRequest{Route: &client.Route{
-		Waypoints: [][]float64{{-97.2, 38.72, 900}, {-97.19, 38.72, 900}}, Above: client.AboveEllipsoid, SpeedMS: new(20.0), TimeMarginS: &marginS, Depart: departure,
+		Waypoints: [][]float64{{-97.2, 38.72, 900}, {-97.19, 38.72, 900}}, Above: client.AboveEllipsoid, GroundM: []float64{750, 750}, SpeedMS: new(20.0), TimeMarginS: &marginS, Depart: departure,
 	}})
 	d.change("early")
 	d.setClock(departure.Add(-5 * time.Minute).Truncate(time.Minute))

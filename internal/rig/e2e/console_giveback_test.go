@@ -23,7 +23,7 @@ func (d *desk) flyGivingBack(id string) (giveBack func()) {
 	d.run("AbortSignal.timeout = () => new AbortController().signal") // A write is held for as long as giving back takes.
 	marginS := 600.0
 	d.file(d.own, id, client.FlightRequest{Route: &client.Route{
-		Waypoints: [][]float64{{-97.2, 38.7, 871}, {-97.19, 38.7, 871}}, Above: client.AboveEllipsoid, SpeedMS: new(20.0), TimeMarginS: new(marginS), Depart: time.Now(),
+		Waypoints: [][]float64{{-97.2, 38.7, 871}, {-97.19, 38.7, 871}}, Above: client.AboveEllipsoid, GroundM: []float64{721, 721}, SpeedMS: new(20.0), TimeMarginS: new(marginS), Depart: time.Now(),
 	}})
 	require.NoError(d.t, errOf(d.own.Activate(patient(d.t), id)))
 	return func() {

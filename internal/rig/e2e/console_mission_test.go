@@ -17,7 +17,7 @@ func TestConsoleSavesMissions(t *testing.T) { atDesks(t, aCardSavesTheMissionTha
 
 func aCardSavesTheMissionThatIsInForce(d *desk) {
 	departs := time.Now().UTC().Truncate(time.Minute).Add(30 * time.Minute)
-	route := &client.Route{Waypoints: [][]float64{{-97, 38.5, 900}, {-96.99, 38.5, 900}}, Above: client.AboveEllipsoid, SpeedMS: new(10.0), Depart: departs}
+	route := &client.Route{Waypoints: [][]float64{{-97, 38.5, 900}, {-96.99, 38.5, 900}}, Above: client.AboveEllipsoid, GroundM: []float64{750, 750}, SpeedMS: new(10.0), Depart: departs}
 	require.NoError(d.t, errOf(d.own.File(patient(d.t), "survey", client.FlightRequest{Route: route})))
 	d.pick("survey")
 	d.sees("#selected .mission", departs.Format("15:04"))

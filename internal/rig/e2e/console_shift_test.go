@@ -203,7 +203,7 @@ func theOldRouteStaysInSight(d *desk) {
 
 func aDiamondOpensItsFlight(d *desk) {
 	crossing := d.file(d.own, "crossing", client.FlightRequest{Route: &client.Route{
-		Waypoints: [][]float64{{-97, 38.5, 2000}, {-97.4, 38.85, 2000}}, Above: client.AboveEllipsoid, SpeedMS: new(50.0), Depart: departure,
+		Waypoints: [][]float64{{-97, 38.5, 2000}, {-97.4, 38.85, 2000}}, Above: client.AboveEllipsoid, GroundM: []float64{1850, 1850}, SpeedMS: new(50.0), Depart: departure,
 	}})
 	d.run(`const fetch = window.fetch; window.fetch = async (path, options) => {
 		const answer = await fetch(path, options);

@@ -60,7 +60,7 @@ func TestTheHubGuide(t *testing.T) {
 			lng := -97 + 0.001*float64(pad%8)
 			return &client.Route{
 				Waypoints: [][]float64{{lng, 38.5, 400}, {lng, 38.5}, {lng, 38.52}, {lng, 38.5}, {lng, 38.5, 400}}, CruiseHeightsM: [][]float64{{440}, {470}},
-				Above: client.AboveEllipsoid, DescentMS: new(3.0),
+				Above: client.AboveEllipsoid, GroundM: []float64{400, 400}, DescentMS: new(3.0),
 				Aircraft: "timetable", Depart: departure.Add(time.Duration(i) * 6 * time.Second), SpeedMS: new(20.0), ClimbMS: new(3.0), MarginM: new(10.0), TimeMarginS: new(10.0),
 			}
 		}

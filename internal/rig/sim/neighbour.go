@@ -232,7 +232,10 @@ func offset(from geo.LngLat, eastM, northM float64) geo.LngLat {
 
 func straightRoute(from geo.LngLat, lengthM float64, depart time.Time) *client.Route {
 	to := offset(from, lengthM, 0)
-	return &client.Route{Waypoints: [][]float64{{from.Lng, from.Lat, highFloorM}, {to.Lng, to.Lat, highFloorM}}, Above: client.AboveEllipsoid, SpeedMS: new(15.0), Depart: depart}
+	return &client.Route{
+		Waypoints: [][]float64{{from.Lng, from.Lat, highFloorM}, {to.Lng, to.Lat, highFloorM}}, Above: client.AboveEllipsoid,
+		GroundM: []float64{highFloorM - 150, highFloorM - 150}, SpeedMS: new(15.0), Depart: depart,
+	}
 }
 
 func planBody(window time.Duration, volumes ...geo.Volume) []byte {

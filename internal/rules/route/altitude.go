@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -116,12 +117,15 @@ func (f *flight) orAsNow(p place) place {
 	return p
 }
 
-// rise returns how far above the aircraft a place is. Straight above, an unknown ground cancels out.
-func (f *flight) rise(to place) span {
-	if to.at == f.now.at && to.follows != "" && to.follows == f.now.follows {
-		return to.height.minus(f.now.height)
+// rise returns how far above the aircraft a place is.
+func (f *flight) rise(to place) span { return f.now.riseTo(to) }
+
+// riseTo returns how far above one place another is. Straight above, the range of the ground cancels out.
+func (p place) riseTo(to place) span {
+	if to.at == p.at && to.follows != "" && to.follows == p.follows {
+		return to.height.minus(p.height)
 	}
-	return to.altitude.minus(f.now.altitude)
+	return to.altitude.minus(p.altitude)
 }
 
 // homePosition returns where the aircraft takes off, if the route says.
@@ -173,12 +177,19 @@ func (f *flight) setHomeAltitude() span {
 	case known && offM > homeOffGroundM:
 		f.fileHome = offTheGround
 		f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home, at %.0f m, is %.0f m from the ground there; %s", *elevationM, offM, advice))
-	case known && f.likeHome != nil:
+	case known && (f.likeHome != nil || !measuresFromHome(f.mission)):
 		return home.with(ground)
 	case f.likeHome != nil:
 		f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home has the height of %s, %.0f m, as some tools write it; %s", f.likeHome.Name, *elevationM, advice))
 	}
 	return home
+}
+
+// measuresFromHome reports whether any waypoint's height is above the take-off. If none is, its author had no need to know how high that is.
+func measuresFromHome(m *mission.Mission) bool {
+	return slices.ContainsFunc(m.Items, func(it mission.Item) bool {
+		return hasPlace(&it) && (it.Reference == mission.Takeoff || it.Reference == mission.GroundAsAtFirst)
+	})
 }
 
 // firstLikeHome returns the first item in the air whose altitude is the very number that the file gives for home, or nil.
@@ -201,25 +212,4 @@ func (f *flight) firstPosition() *geo.LngLat {
 		}
 	}
 	return nil
-}
-
-// groundAt returns the ground if it is known, and otherwise notes the doubt.
-func (f *flight) groundAt(p place) span {
-	if ground, known := f.level(mission.Ground, &geo.Volume{Center: p.at, RadiusM: min(p.radiusM, maxRadiusM)}); known {
-		return ground
-	}
-	return f.unknownGround(p)
-}
-
-// landingGround is groundAt for a landing, where landing_elevation_m stands in for unknown ground. It says nothing of any other place.
-func (f *flight) landingGround(p place) span {
-	if f.request.LandingElevationM != nil && !f.knowsGround(&geo.Volume{Center: p.at, RadiusM: min(p.radiusM, maxRadiusM)}) {
-		return f.homeAltitude()
-	}
-	return f.groundAt(p)
-}
-
-func (f *flight) knowsGround(under *geo.Volume) bool {
-	_, known := f.level(mission.Ground, under)
-	return known
 }

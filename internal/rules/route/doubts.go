@@ -14,11 +14,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
-// A drone in the air is allowed unknownDropM of ground below home where that is unknown, and unknownStopS at a stop of unknown length.
-const (
-	unknownDropM = 150
-	unknownStopS = 900
-)
+// unknownStopS is what a drone in the air is allowed at a stop of unknown length.
+const unknownStopS = 900
 
 // farFromGroundM is more than a low roof or a slope explains.
 const farFromGroundM = 30
@@ -27,7 +24,17 @@ const doArm = 400
 
 // FlyAloft is Fly for a drone that is in the air. It reserves more where Fly's flights have a Doubt.
 func FlyAloft(r *Request, terrain *heights.Terrain) ([]Flight, error) {
-	return r.flyEachHeight(flight{aloft: true}, terrain, defaultSlicing)
+	flights, err := r.flyEachHeight(flight{aloft: true, hasLeft: true}, terrain, defaultSlicing)
+	if err != nil || r.TakesOff != nil {
+		return flights, err
+	}
+	fromPad, err := r.flyEachHeight(flight{aloft: true}, terrain, defaultSlicing)
+	for k := range fromPad {
+		if fromPad[k].MayClimb {
+			flights[k].fromPad = &fromPad[k]
+		}
+	}
+	return flights, err
 }
 
 // firstDoubt returns why a flight's plan may not contain the flight, or nil.
@@ -51,11 +58,16 @@ func (f *flight) firstDoubt() error {
 
 func (f *flight) doubtHeights(why error) { f.oddHeights = cmp.Or(f.oddHeights, why) }
 
-// givenHome returns the take-off that an option gives. One far from the known ground is likely to be in feet, or left over from another site.
+// givenHome returns the take-off that an option gives. One that is off the known ground may be on a roof. But it may also
+// be in feet, or left over from another site. So the ground is reserved too, and if it is far off, that is a doubt.
 func (f *flight) givenHome(option string, home span) span {
 	ground, known := f.level(mission.Ground, &geo.Volume{Center: *cmp.Or(f.homePosition(), f.firstAt, &f.now.at)})
-	if offM := max(ground.low-home.high, home.low-ground.high); known && offM > farFromGroundM {
+	switch offM := max(ground.low-home.high, home.low-ground.high); {
+	case !known:
+	case offM > farFromGroundM:
 		f.doubtHeights(refuse(option, "is %.0f m from the ground there; give it in metres, or widen ground_elevation_m to include a take-off from a roof", offM))
+	case offM > homeOffGroundM:
+		return home.with(ground)
 	}
 	return home
 }
@@ -74,25 +86,6 @@ func (f *flight) checkDepth(p place) {
 		f.unplaced = true
 		f.doubts.ask(string(heights.NoGround), fmt.Sprintf("a waypoint is %.0f m beneath home; check its height, and give the lowest and highest ground in metres above sea level", depthM))
 	}
-}
-
-// unknownGround returns what is reserved for ground that nothing gives.
-func (f *flight) unknownGround(p place) span {
-	ground := f.homeAltitude()
-	if f.isHome(p) || f.isAtAHome(p) {
-		return ground
-	}
-	f.doubts.ask(string(heights.NoGround), "the aircraft comes down away from home, where the ground is unknown; give its lowest and highest, in metres above sea level")
-	if f.aloft {
-		ground.low -= unknownDropM
-	}
-	return ground
-}
-
-// isAtAHome reports whether a place is over the take-off, however widely the aircraft may circle or glide there.
-func (f *flight) isAtAHome(p place) bool {
-	home := cmp.Or(f.homePosition(), f.firstAt)
-	return home != nil && isSamePad(*home, p.at)
 }
 
 // leaveStop is for a take-off after a landing.
@@ -125,6 +118,3 @@ func (f *flight) stopGround() span {
 	}
 	return ground
 }
-
-// isSamePad allows for a landing that is drawn by hand beside home.
-func isSamePad(a, b geo.LngLat) bool { return geo.DistanceM(a, b) < DefaultMarginM }

@@ -47,7 +47,7 @@ func TestAStopThatWaitsForAPersonNeedsADuration(t *testing.T) {
 func TestALineSaysWhatItsHeightsAreAbove(t *testing.T) {
 	r := with(hop("", 60), func(r *Request) { r.TakesOff, r.Lands, r.TakeoffElevationM, r.GroundElevationM = nil, nil, nil, nil })
 	require.ErrorContains(t, doubtOf(t, r), "set above")
-	r.Above = "ellipsoid"
+	r.Above, r.GroundM = "ellipsoid", []float64{0, 10}
 	require.NoError(t, doubtOf(t, r))
 }
 

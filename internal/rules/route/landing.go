@@ -21,6 +21,8 @@ const (
 	hoverMS  = 5
 	// glideRatio is how far an aeroplane may glide for each metre that it is too high at its landing point.
 	glideRatio = 20
+	// longestBlindGlideM is the most that is reserved for a glide over unknown ground.
+	longestBlindGlideM = 3000
 	// spiralApproach is the first parameter of a VTOL landing that a QuadPlane circles down to.
 	spiralApproach = 1
 )
@@ -153,7 +155,11 @@ func (f *flight) glidePastM(l landing, fromM, finalM float64) float64 {
 	if !f.may(mission.Planes) {
 		return 0
 	}
-	return glideRatio * aboveGroundM(max(l.aimM, fromM-f.sinksM(finalM)), l)
+	pastM := glideRatio * aboveGroundM(max(l.aimM, fromM-f.sinksM(finalM)), l)
+	if l.lowestM <= LowestGroundM { // A glide down to there would be more than a flight may hold, and a drone in the air must get a plan.
+		return min(pastM, longestBlindGlideM)
+	}
+	return pastM
 }
 
 // crawlS returns the time lost by slowing down for a ground that is higher than the real one.

@@ -1,13 +1,14 @@
 // This file joins a line to the ground: a climb to its first point, and a descent from its last.
+//
+// An end holds the sky down to the lowest ground unless it says false. A descent that the line draws itself is no
+// exception, since the aircraft comes down until it meets the ground, wherever the drawing has put that.
 
 package route
 
 import (
 	"cmp"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
-	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
@@ -31,120 +32,128 @@ func (r *Request) checkEnds(m *mission.Mission) error {
 	return nil
 }
 
-// hangsOverGround reports whether a line's end is measured from the take-off or the ground, and its margin stops short of that.
-func (f *flight) hangsOverGround(end *mission.Item) bool {
-	heightM := end.AltitudeM
-	if end.Reference == mission.NotGiven && f.cruiseM != nil {
-		heightM = f.cruiseM[0]
+// asWritten returns a waypoint's height as a number, and what that is above.
+func (f *flight) asWritten(it *mission.Item, cruiseM []float64) (mission.Reference, float64) {
+	switch {
+	case it.Reference == mission.NotGiven && cruiseM != nil:
+		return mission.Reference(f.request.Above), cruiseM[0]
+	case it.Reference == mission.NotGiven, it.Reference == mission.Unstated:
+		return mission.Reference(f.request.Above), it.AltitudeM
 	}
-	return f.isOverLand(end) && heightM > or(f.request.VerticalMarginM, DefaultVerticalMarginM)
+	return it.Reference, it.AltitudeM
 }
 
-// isOverLand reports whether an item's height is measured from the take-off or the ground.
-func (f *flight) isOverLand(it *mission.Item) bool {
-	surface := it.Reference
-	if surface == mission.NotGiven || surface == mission.Unstated {
-		surface = mission.Reference(f.request.Above)
-	}
-	return surface == mission.Takeoff || surface == mission.Ground
+// mustSay reports whether an end has to say if it takes off or lands: it is plainly in the air, or no column would hold an aeroplane's way to it.
+func (f *flight) mustSay(end *mission.Item) bool {
+	surface, heightM := f.asWritten(end, f.cruiseM)
+	isOverLand := surface == mission.Takeoff || surface == mission.Ground
+	return f.may(mission.Winged) || isOverLand && heightM > or(f.request.VerticalMarginM, DefaultVerticalMarginM)
 }
 
-// mayHang reports whether the aircraft is at an end that may be in the air, although its height does not say so.
-// A height above the take-off says that only over the take-off: elsewhere the ground may be a valley's.
-// An end straight beneath its neighbour is a pad, unless the ground is known to be lower.
-func (f *flight) mayHang(end, neighbour *mission.Item) bool {
-	fromLandBeneath := f.isOverLand(end) && (f.now.follows == mission.Ground || isSamePad(*f.firstAt, *end.At))
-	if fromLandBeneath || f.request.Aircraft == "aeroplane" {
-		return false
+// endChoices says what takes_off or lands may be.
+func (f *flight) endChoices(forACopter string) string {
+	if f.may(mission.Winged) {
+		return "a line holds no take-off or landing of an aeroplane; say false, or plan the whole flight as a mission"
 	}
-	_, groundKnown := f.level(mission.Ground, &geo.Volume{Center: f.now.at})
-	beneath := *end.At == *neighbour.At && f.now.altitude.high < f.placeOf(neighbour).altitude.low
-	if beneath && (!groundKnown || f.mayBeOnGround(f.now)) {
-		return false
-	}
-	return f.mostAboveGroundM(f.now) > or(f.request.VerticalMarginM, DefaultVerticalMarginM)
+	return forACopter
 }
 
-// holdColumn reserves the way between the aircraft and the ground, which it may or may not fly at the slowest likely rate.
-func (f *flight) holdColumn(ground span, rateMS *float64, moreS float64) {
-	column := f.now.altitude.with(ground)
-	seconds := (column.high - column.low) / min(usualDescentMS, or(rateMS, usualDescentMS))
+// isClearOfGround reports whether the ground may be further beneath the aircraft than its margin reaches, or than it comes down in a moment.
+func (f *flight) isClearOfGround() bool {
+	heightM := f.now.altitude.high - f.lowestUnder(f.now)
+	if f.now.follows == mission.Ground {
+		heightM = f.now.height.high
+	}
+	return heightM > min(DefaultVerticalMarginM, or(f.request.VerticalMarginM, DefaultVerticalMarginM))
+}
+
+// beginLine puts the aircraft at the first point, or on the ground beneath that.
+func (f *flight) beginLine(first *mission.Item) {
+	r := f.request
+	f.now, f.flying = f.placeOf(first), true
+	asked := r.TakesOff == nil && f.mustSay(first)
+	if asked {
+		f.doubts.ask("takes_off", f.endChoices("the line starts in the air; true reserves a climb to its first point, and false reserves none"))
+	}
+	switch surface, known := f.surfaceUnder(f.now); {
+	case r.takesOff() && known:
+		f.now = f.padUnder(f.now, surface)
+	case r.takesOff():
+		f.speed(up) // It notes a rate that is lacking.
+		f.holdColumn(0, r.ClimbMS)
+	case r.TakesOff != nil, f.hasLeft, f.may(mission.Winged), asked && !f.aloft:
+	case f.isClearOfGround():
+		f.mayClimb = true
+		f.holdColumn(0, r.ClimbMS)
+	}
+}
+
+// endLine follows the last point. A landing comes straight down, and its last part is slow.
+func (f *flight) endLine(last *mission.Item) {
+	r := f.request
+	asked := r.Lands == nil && f.mustSay(last)
+	if asked {
+		f.doubts.ask("lands", f.endChoices("the line ends in the air; true reserves a descent from its last point, and false reserves none"))
+	}
+	switch surface, known := f.surfaceUnder(f.now); {
+	case r.lands() && known:
+		pad := f.padUnder(f.now, surface)
+		f.goTo(pad)
+		f.add(move{to: pad, altitude: pad.altitude.plus(upTo(slowM)), moving: upTo(slowM / slowMS)})
+	case r.lands():
+		f.speed(down)
+		f.holdColumn(slowM/slowMS, f.descentMS())
+	case r.Lands != nil, f.may(mission.Winged), asked && !f.aloft:
+	case f.isClearOfGround():
+		f.mayDescend = true
+		f.holdColumn(slowM/slowMS, f.descentMS())
+	}
+}
+
+// mayTouchDown reports whether a waypoint that the line goes straight down to, and straight up from, may be meant as a landing.
+// The ground is seldom where such a waypoint puts it.
+func (f *flight) mayTouchDown(it *mission.Item) bool {
+	if surface, heightM := f.asWritten(it, f.cruiseM); surface == mission.Takeoff || surface == mission.Ground {
+		return heightM <= 0
+	}
+	return !f.knowsGround(&geo.Volume{Center: f.now.at}) || f.mayBeOnGround(f.now)
+}
+
+func (f *flight) descentMS() *float64 { return cmp.Or(f.request.DescentMS, f.request.ClimbMS) }
+
+// holdColumn reserves the way between the aircraft and the lowest ground. It may or may not fly that once at each rate, or at the usual one if that is slower.
+func (f *flight) holdColumn(seconds float64, ratesMS ...*float64) {
+	column := f.now.altitude.with(exactly(f.lowestUnder(f.now)))
+	for _, rateMS := range ratesMS {
+		seconds += (column.high - column.low) / min(usualDescentMS, or(rateMS, usualDescentMS))
+	}
 	expectedS := f.expectedS
-	f.add(move{to: f.now, altitude: column, waiting: upTo(seconds + moreS)})
+	f.add(move{to: f.now, altitude: column, waiting: upTo(seconds)})
 	f.expectedS = expectedS
 }
 
-// groundOrDrop returns the ground beneath the aircraft, or unknownDropM below the aircraft if that is unknown.
-func (f *flight) groundOrDrop() span {
-	if ground, known := f.level(mission.Ground, &geo.Volume{Center: f.now.at}); known {
-		return exactly(ground.low)
-	}
-	return exactly(f.now.altitude.low - unknownDropM)
-}
-
-// holdDescent reserves a landing that the line may end with.
-func (f *flight) holdDescent(ground span) {
-	f.holdColumn(ground, cmp.Or(f.request.DescentMS, f.request.ClimbMS), slowM/slowMS)
-}
-
-// lineStart returns where a line's flight begins: at its first point, or on the ground beneath that.
-func (f *flight) lineStart(first place) place {
-	if !f.request.takesOff() {
-		return first
-	}
-	return f.padUnder(first)
-}
-
-// landLine comes straight down from where the aircraft is, and allows for the slow last part.
-func (f *flight) landLine() {
-	atTakeOff := f.surfaceUnder(f.now) == mission.Takeoff
-	if !atTakeOff && !f.knowsGround(&geo.Volume{Center: f.now.at}) {
-		f.landOnUnknownGround()
-		return
-	}
-	pad := f.padUnder(f.now)
-	f.goTo(pad)
-	f.add(move{to: pad, altitude: pad.altitude.plus(upTo(slowM)), moving: upTo(slowM / slowMS)})
-}
-
-// landOnUnknownGround is a doubt, and no refusal, so that a drone in the air gets its descent.
-func (f *flight) landOnUnknownGround() {
-	ground := f.groundOrDrop()
-	if f.request.Above == client.AboveTakeoff {
-		ground = ground.with(exactly(f.homeAltitude().low - unknownDropM))
-	}
-	f.verticalS(ground.minus(f.now.altitude)) // It notes a rate that is lacking.
-	f.holdDescent(ground)
-	asks := &f.doubts
-	if f.Needs != nil { // The route is refused anyway, and one retry should be enough.
-		asks = &f.Missing
-	}
-	asks.need(string(heights.NoGround), nil)
-}
-
-// mayLandLine is for a line that does not say whether it lands. A drone in the air gets the column beneath its last point.
-func (f *flight) mayLandLine() {
-	f.doubts.ask("lands", "the line ends in the air; true reserves a descent from its last point, and false reserves none")
-	if f.aloft {
-		f.holdDescent(f.groundAt(f.now))
-	}
-}
-
-// surfaceUnder returns what gives the ground beneath one of a line's ends. The take-off's elevation says nothing of another place.
-func (f *flight) surfaceUnder(end place) mission.Reference {
-	if f.request.takesOff() && f.request.Above == client.AboveTakeoff && end.at == *f.firstAt {
-		return mission.Takeoff
-	}
-	return mission.Ground
-}
-
 // padUnder returns the ground beneath one of a line's ends.
-func (f *flight) padUnder(end place) place {
-	pad := f.raised(end, f.surfaceUnder(end), 0)
+func (f *flight) padUnder(end place, surface mission.Reference) place {
+	pad := f.raised(end, surface, 0)
 	// A line at 60 m above the sea, over ground at 400 m, was meant to be above something else.
 	depthM := pad.altitude.low - end.altitude.high
 	if f.Needs == nil && depthM > or(f.request.VerticalMarginM, DefaultVerticalMarginM) {
 		f.oddHeights = refuse(f.request.source(), "has an end %.0f m beneath the ground; check its heights, and what they are above", depthM)
 	}
 	return pad
+}
+
+// markPads notes where the line begins by going straight up, and ends by coming straight down.
+func (f *flight) markPads() {
+	mark := func(k, step int, hasColumn bool) {
+		column := &f.moves[k]
+		if hasColumn {
+			k += step
+		}
+		for ; k >= 0 && k < len(f.moves) && f.moves[k].from.at == f.moves[k].to.at && f.moves[k].moving.high > 0; k += step {
+			column.atPad, f.moves[k].atPad = true, true
+		}
+	}
+	mark(0, 1, f.mayClimb)
+	mark(len(f.moves)-1, -1, f.mayDescend)
 }

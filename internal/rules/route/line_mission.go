@@ -13,7 +13,6 @@ import (
 	"github.com/golang/geo/s2"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
@@ -27,6 +26,11 @@ func planAsMission(fresh *flight, cut slicing) (Flight, error) {
 		line = *fresh
 		return line.plan(cut)
 	}
+	if unsaid := line.unsaidEnds(); unsaid.Needs != nil {
+		line = *fresh
+		line.doubts = unsaid
+		return line.plan(cut)
+	}
 	m, options, err := line.asMission(0)
 	if err != nil {
 		return Flight{}, refuse("autopilot", "cannot fly this line: %v", err)
@@ -35,6 +39,21 @@ func planAsMission(fresh *flight, cut slicing) (Flight, error) {
 	flown, err := f.plan(cut)
 	flown.Gaps = line.gaps
 	return flown, err
+}
+
+// unsaidEnds asks about each end that may be in the air or on the ground, since a mission has a take-off or none.
+func (f *flight) unsaidEnds() (unsaid Missing) {
+	corners, err := f.corners()
+	if err != nil {
+		return unsaid
+	}
+	if f.mayClimb && !corners[0].onGround {
+		unsaid.ask("takes_off", "the line's mission has a take-off or none; say true or false")
+	}
+	if f.mayDescend && !corners[len(corners)-1].onGround {
+		unsaid.ask("lands", "the line's mission has a landing or none; say true or false")
+	}
+	return unsaid
 }
 
 // corner is a waypoint of a line, with a height that MAVLink can state.
@@ -90,21 +109,14 @@ func (f *flight) findGround(corners []corner, k int) error {
 		return n < 0 || n > last || *corners[n].At == *c.At && corners[n].place.altitude.middle() > c.place.altitude.middle()
 	}
 	isFoot := last > 0 && isAbove(k-1) && isAbove(k+1)
-	_, groundKnown := f.level(mission.Ground, &geo.Volume{Center: *c.At})
-	switch {
-	case c.Reference == mission.Ground:
+	surface, known := f.surfaceUnder(c.place)
+	switch c.Reference {
+	case mission.Ground, surface:
 		c.onGround = c.AltitudeM <= 0
-	case c.Reference == mission.Takeoff:
-		c.onGround = c.AltitudeM <= 0 && (!groundKnown || k == 0 || f.mayBeOnGround(c.place))
-	case !isFoot:
-	case groundKnown:
-		c.onGround = f.mayBeOnGround(c.place)
-	case k == 0:
-		c.onGround = f.request.TakesOff == nil
-	case k == last:
-		c.onGround = f.request.Lands == nil
+	case mission.Takeoff:
+		c.onGround = c.AltitudeM <= 0 && (k == 0 || !known || f.mayBeOnGround(c.place))
 	default:
-		return Unfit(c.Name + " may be on the ground or in the air; give ground_elevation_m")
+		c.onGround = isFoot && f.mayBeOnGround(c.place)
 	}
 	if c.onGround && !isFoot {
 		return Unfit(c.Name + " is on the ground, but the line does not go straight down to it and straight up from it; add a waypoint above it")
@@ -181,11 +193,11 @@ func (w *missionWriter) write(corners []corner) error {
 	switch end := corners[last]; {
 	case end.onGround:
 	case f.request.lands():
-		pad := f.padUnder(end.place)
-		if end.AltitudeM = math.Round(100*(end.AltitudeM+pad.altitude.middle()-end.place.altitude.middle())) / 100; end.Reference == mission.Ground {
+		surface, _ := f.surfaceUnder(end.place)
+		end.Name, end.AltitudeM = "", math.Ceil(100*(end.AltitudeM+f.lowestUnder(end.place)-end.place.altitude.low))/100
+		if end.Reference == surface {
 			end.AltitudeM = 0
 		}
-		end.Name, end.place = "", pad
 		w.touchDown(end, true, false)
 	default:
 		w.options.Finish, w.options.DurationS = string(mission.Hover), new(max(1, math.Ceil(1e3*f.clock.high)/1e3))
@@ -193,13 +205,13 @@ func (w *missionWriter) write(corners []corner) error {
 	return nil
 }
 
-// setHome puts home where the line leaves the ground.
+// setHome puts home where the line leaves the ground. Its elevation is only for the ground station to show:
+// either the options give the take-off, or no height is measured from it and all the ground's range is reserved.
 func (w *missionWriter) setHome() {
-	pad := w.line.moves[0].from
-	if w.options.TakeoffElevationM == nil {
-		w.options.HomeAltitudeM = new(pad.altitude.middle())
-	}
-	w.Home, w.HomeElevationM = &pad.at, new(w.line.elevationM(pad.at, pad.altitude.middle()))
+	f := w.line
+	surface, _ := f.surfaceUnder(f.moves[0].from)
+	pad := f.raised(f.moves[0].from, surface, 0)
+	w.Home, w.HomeElevationM = &pad.at, new(f.elevationM(pad.at, pad.altitude.middle()))
 }
 
 func (w *missionWriter) setSpeed() {
@@ -213,11 +225,6 @@ func (w *missionWriter) setSpeed() {
 func (w *missionWriter) touchDown(c corner, lands, leaves bool) {
 	if lands {
 		w.add(mission.Item{Name: c.Name, Command: mission.NavLand, At: c.At, Reference: c.Reference, AltitudeM: c.AltitudeM})
-		if _, known := w.line.level(mission.Ground, &geo.Volume{Center: *c.At}); !known && (w.Home == nil || *w.Home != *c.At) {
-			elevationM := w.line.elevationM(*c.At, c.place.altitude.middle()) // The line has said where the ground is.
-			all := slices.Concat(w.options.LandingElevationM, []float64{elevationM})
-			w.options.LandingElevationM = []float64{slices.Min(all), slices.Max(all)}
-		}
 	}
 	if leaves && (lands || c.stop != nil) {
 		const anyTime = -1
@@ -247,7 +254,7 @@ func (w *missionWriter) arrive(c corner) {
 	}
 	stop, depthM := cmp.Or(c.stop, new(client.Stop)), 0.0
 	if stop.LowerToM != nil {
-		depthM = math.Round(100*(c.place.altitude.middle()-w.line.raised(c.place, mission.Unstated, *stop.LowerToM).altitude.middle())) / 100
+		depthM = math.Round(100*w.line.raised(c.place, mission.Unstated, *stop.LowerToM).riseTo(c.place).high) / 100
 	}
 	if depthM <= 0 {
 		w.add(holding(c.Name, stop.HoverS))

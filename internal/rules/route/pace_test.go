@@ -56,6 +56,7 @@ func TestAListOfWaypointsHaltsUnlessItIsATimetable(t *testing.T) {
 	for k := range 101 {
 		r.Waypoints = append(r.Waypoints, []float64{-93, latitudeAt(15 * float64(k)), 262})
 	}
+	r.GroundM = []float64{112, 112}
 	for _, r.Aircraft = range []string{"", "copter"} {
 		checkSightings(t, r, []sighting{northAt(1350, 135), northAt(1350, 375)}, nil)
 	}

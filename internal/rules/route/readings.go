@@ -44,7 +44,11 @@ func (f *flight) otherReadings() *readings {
 
 // UnderEveryReading returns the flight's plan for a drone that is flying the current one. If its heights are in doubt, each volume
 // also holds them above every surface, and all the heights of the current plan, for as long as it takes to get to any of those.
+// It holds a climb that was not asked for only if the drone may still stand where the current plan begins.
 func (f *Flight) UnderEveryReading(current *geo.Plan) (*geo.Plan, error) {
+	if pad := current.Volume(0); f.fromPad != nil && depthM(&pad, point(f.Start)) >= 0 && pad.FloorM < f.Plan.Volume(0).FloorM {
+		f = f.fromPad
+	}
 	if f.readings == nil {
 		return f.Plan, nil
 	}
@@ -54,7 +58,7 @@ func (f *Flight) UnderEveryReading(current *geo.Plan) (*geo.Plan, error) {
 		held, lowestCeilingM = held.with(span{floorM, ceilingM}), min(lowestCeilingM, ceilingM)
 	}
 	// The take-off, and ground that is unknown, are beneath the current plan.
-	land := span{held.low - unknownDropM, lowestCeilingM}
+	land := span{min(held.low, LowestGroundM), lowestCeilingM}
 	volumes := f.Plan.Volumes()
 	start, _ := f.Plan.Span()
 	for k := range volumes {

@@ -16,7 +16,7 @@ func TestAGrantNamesItsPadAndLayer(t *testing.T) {
 		return &client.Route{
 			Waypoints: [][]float64{{0.05, lat, 0}, {0.05, lat}, {0.06, lat}, {0.06, lat, 0}}, CruiseHeightsM: [][]float64{{40}, {90}},
 			Above: client.AboveTakeoff, TakeoffElevationM: new(100.0), SpeedMS: new(20.0), ClimbMS: new(3.0), DescentMS: new(3.0),
-			Depart: time.Now().Add(time.Hour).Truncate(time.Second),
+			GroundElevationM: []float64{100, 100}, Depart: time.Now().Add(time.Hour).Truncate(time.Second),
 		}
 	}
 	order := client.FlightRequest{Route: from(0), Alternatives: []client.Alternative{{Route: from(0.01)}}}

@@ -37,13 +37,22 @@ func lineAt(heightM float64, above string) client.FlightRequest {
 	}}
 }
 
-// An earlier release granted a route with no `above` the volumes that "ellipsoid" gets now.
+// An earlier release granted a route with no `above` the volumes that "ellipsoid" gets now, and kept no route.
 func TestARepeatOfAGrantedFilingIsNotRefusedForADoubt(t *testing.T) {
 	n := serveOne(t)
+	lineAt := func(heightM float64, above string) client.FlightRequest {
+		line := lineAt(heightM, above)
+		line.Route.TakesOff, line.Route.Lands = new(false), new(false)
+		return line
+	}
 	require.Contains(t, failure(t, http.StatusBadRequest, errOf(n.operator.File(t.Context(), "f", lineAt(220, "")))).Message, "set above")
 	failure(t, http.StatusBadRequest, errOf(n.operator.Check(t.Context(), lineAt(220, ""))))
-	granted := file(t, n.operator, "f", lineAt(220, client.AboveEllipsoid))
-	require.Equal(t, granted, file(t, n.operator, "f", lineAt(220, "")))
+	made, err := n.operator.RouteVolumes(t.Context(), lineAt(220, client.AboveEllipsoid).Route)
+	require.NoError(t, err)
+	granted := file(t, n.operator, "f", plan(made.Volumes...))
+	repeated := file(t, n.operator, "f", lineAt(220, ""))
+	require.Equal(t, granted.Token, repeated.Token)
+	require.Equal(t, granted.Volumes, repeated.Volumes)
 	failure(t, http.StatusBadRequest, errOf(n.operator.Change(t.Context(), "f", granted.Token, lineAt(230, ""))))
 }
 
@@ -65,7 +74,7 @@ func TestADroneInTheAirIsClearedForEveryReadingOfDoubtfulHeights(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, route := serveOne(t), lineAt(460, client.AboveSeaLevel)
 			depart := time.Now()
-			route.Route.Depart = depart
+			route.Route.Depart, route.Route.GroundElevationM = depart, []float64{400, 400}
 			file(t, n.operator, "f", route)
 			flying, err := n.operator.Activate(t.Context(), "f")
 			require.NoError(t, err)
@@ -90,14 +99,27 @@ func TestADroneInTheAirIsClearedForEveryReadingOfDoubtfulHeights(t *testing.T) {
 	}
 }
 
-func TestADroneInTheAirIsGivenNoClimbThatItDidNotAskFor(t *testing.T) {
+func TestAnActivatedFlightHoldsItsClimbWhileItMayStandOnItsPad(t *testing.T) {
 	n, route := serveOne(t), lineAt(460, client.AboveEllipsoid)
-	route.Route.Depart = time.Now()
-	require.Less(t, file(t, n.operator, "f", route).Volumes[0].FloorM, 320.0)
+	route.Route.Depart, route.Route.GroundM = time.Now(), []float64{300, 320}
+	require.InDelta(t, 290, file(t, n.operator, "f", route).Volumes[0].FloorM, 0.2)
 	flying, err := n.operator.Activate(t.Context(), "f")
 	require.NoError(t, err)
+	change := func() *client.Flight {
+		changed, err := n.operator.Change(t.Context(), "f", flying.Token, route)
+		require.NoError(t, err)
+		again, err := n.operator.Change(t.Context(), "f", flying.Token, route)
+		require.NoError(t, err)
+		require.Equal(t, changed.Token, again.Token)
+		flying = changed
+		return changed
+	}
 	route.Route.Waypoints[1][1] = 0.01
-	changed, err := n.operator.Change(t.Context(), "f", flying.Token, route)
-	require.NoError(t, err)
-	require.InDelta(t, 450, changed.Volumes[0].FloorM, 0.2)
+	require.InDelta(t, 290, change().Volumes[0].FloorM, 0.2)
+	route.Route.Waypoints[0][0] += 0.001
+	require.InDelta(t, 450, change().Volumes[0].FloorM, 0.2, "away from its pad, it is given no climb that it did not ask for")
+	route.Route.Waypoints[1][1], route.Route.GroundM = 0.02, nil
+	volumes := change().Volumes
+	require.InDelta(t, 450, volumes[0].FloorM, 0.2)
+	require.Less(t, volumes[len(volumes)-1].FloorM, -420.0, "it may land on the lowest ground on Earth")
 }

@@ -56,7 +56,7 @@ func TestAFlightsLife(t *testing.T) {
 
 func TestAFlightIsFiledAsARoute(t *testing.T) {
 	n := serveOne(t)
-	route := &client.Route{Waypoints: [][]float64{{0.05, 0, 220}, {0.15, 0.01, 220}}, Above: client.AboveEllipsoid, Depart: departure, SpeedMS: new(20.0)}
+	route := &client.Route{Waypoints: [][]float64{{0.05, 0, 220}, {0.15, 0.01, 220}}, Above: client.AboveEllipsoid, GroundM: []float64{70, 70}, Depart: departure, SpeedMS: new(20.0)}
 	preview, err := n.operator.RouteVolumes(t.Context(), route)
 	require.NoError(t, err)
 	flight := file(t, n.operator, "f", client.FlightRequest{Route: route})

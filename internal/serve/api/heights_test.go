@@ -101,7 +101,7 @@ func TestHeightsAboveTheProvidersTiles(t *testing.T) {
 
 func TestADelayedFlightArrivesLater(t *testing.T) {
 	n := serveOne(t)
-	route := &client.Route{Waypoints: [][]float64{{0.05, 0, 220}, {0.05, 0.018, 220}}, Above: client.AboveEllipsoid, Depart: departure, SpeedMS: new(19.9)}
+	route := &client.Route{Waypoints: [][]float64{{0.05, 0, 220}, {0.05, 0.018, 220}}, Above: client.AboveEllipsoid, GroundM: []float64{70, 70}, Depart: departure, SpeedMS: new(19.9)}
 	file(t, n.operator, "first", plan(pad(0)))
 	flight := file(t, n.operator, "second", client.FlightRequest{Route: route, DelayUpToS: 3600})
 	require.InDelta(t, 630, flight.DelayS, 0.01)

@@ -12,7 +12,8 @@ name = f"parcel-{time.time_ns()}"
 
 
 def plan() -> Plan:
-    route = Route(waypoints=[at, pad], altitude_m=450, above="ellipsoid", speed_m_s=20, depart=datetime.now(UTC))
+    now = datetime.now(UTC)
+    route = Route(waypoints=[at, pad], altitude_m=450, above="ellipsoid", ground_m=[370, 390], speed_m_s=20, depart=now)
     return Plan(route=route)
 
 

@@ -7,7 +7,7 @@ let at: Place = [-97.174, 38.655], pad: Place = [-97.178, 38.655];
 const sparePad: Place = [-97.178, 38.656], id = `parcel-${crypto.randomUUID()}`;
 const now = () => new Date().toISOString();
 const plan = (): Plan => ({
-  route: { waypoints: [at, pad], altitude_m: 450, above: "ellipsoid", speed_m_s: 20, depart: now() },
+  route: { waypoints: [at, pad], altitude_m: 450, above: "ellipsoid", ground_m: [370, 390], speed_m_s: 20, depart: now() },
 });
 
 const sky = new Client(process.env.AIRPACT_URL ?? "", process.env.AIRPACT_TOKEN ?? "");

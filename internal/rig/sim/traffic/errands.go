@@ -25,7 +25,8 @@ func (m *Metro) Errand(rng *rand.Rand, departs time.Time) (request client.Flight
 	request = client.FlightRequest{
 		Route: &client.Route{
 			Waypoints: [][]float64{position(from, 0), position(from, cruiseM), position(to, cruiseM), position(to, 0)},
-			Above:     client.AboveTakeoff, HomeAltitudeM: new(float64(groundM)), Depart: departs.UTC(), SpeedMS: new(cityBand.speedMS), ClimbMS: new(3.0),
+			Above:     client.AboveTakeoff, HomeAltitudeM: new(float64(groundM)), GroundM: []float64{groundM, groundM},
+			Depart: departs.UTC(), SpeedMS: new(cityBand.speedMS), ClimbMS: new(3.0),
 		},
 		DelayUpToS: 120, Detour: &client.DetourRequest{ExtraM: lengthM / 2, HeightsM: []float64{40, 120}, Take: true},
 	}
