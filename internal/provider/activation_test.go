@@ -18,14 +18,14 @@ import (
 )
 
 // slot is for ten minutes at one place, from so many hours after the start.
-func (w world) slot(hours time.Duration) *provider.Request {
-	return &provider.Request{Plan: w.plan(hours*time.Hour, 10*time.Minute, 0.01)}
+func (w world) slot(hours int) *provider.Request {
+	return &provider.Request{Plan: w.plan(time.Duration(hours)*time.Hour, 10*time.Minute, 0.01)}
 }
 
 // stopSlot makes a ground stop everywhere, for the hour that begins with a slot.
-func (w world) stopSlot(n *node, hours time.Duration) {
+func (w world) stopSlot(n *node, hours int) {
 	w.Helper()
-	start := w.start.Add(hours * time.Hour)
+	start := w.start.Add(time.Duration(hours) * time.Hour)
 	stop := stops.Stop{ID: "squall", Period: geo.Period{Start: start.UnixMicro(), End: start.Add(time.Hour).UnixMicro()}}
 	require.NoError(w, errorOf(n.Stops.Put(w.ctx(), admin, stop)))
 }

@@ -37,7 +37,9 @@ func (w Writer) Fence(ctx context.Context, id index.ID) error {
 func (w Writer) Decide(ctx context.Context, class replica.Class, rare int64, build func(uint64, *index.Verdict) (index.Command, error),
 	again func(*index.Verdict) bool,
 ) (*index.Verdict, error) {
-	return w.p.Writes.Decide(ctx, writes.CallOf(ctx), writes.Commands{Class: class, Rare: func() int64 { return rare }, Build: build, Again: again})
+	return w.p.Writes.Decide(ctx, writes.CallOf(ctx), writes.Commands{
+		Class: class, UnderBylaws: true, Rare: func() int64 { return rare }, Build: build, Again: again,
+	})
 }
 
 // Progress returns the last entry that this node knows to be committed, and the last that it has applied.

@@ -122,6 +122,9 @@ func (g *Gate) EditOperator(ctx context.Context, c Caller, name string, change c
 	if change.Suspended != nil {
 		g.keepSuspended()
 	}
+	if err := g.logs.Enact(ctx); err != nil {
+		return nil, err
+	}
 	described, err := g.describeOperators([]string{name})
 	if err != nil {
 		return nil, fail.AfterProposal(err)

@@ -116,7 +116,8 @@ type Write[R any] struct {
 //
 // With an error, proposed says that earlier commands went into the log, so the caller must not
 // answer that nothing did. It is false if the request is turned away for overload after commands
-// that were only Costly or could not pay their toll, since those can never take effect.
+// that were only Costly or could not pay their toll, since those can never take effect. So it is
+// if all were Unvetted.
 // The error replica.ErrUnknown always means that the outcome is unknown.
 func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed bool, err error) {
 	o, err := w.Origin.forWrite()
@@ -125,7 +126,7 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 	}
 	line := p.searchingOf(ctx)
 	var ruling Ruling
-	judged := false
+	judged, onlyUnvetted := false, true
 	for count := 1; ; count++ {
 		result, err = w.propose(ctx, p, o, line, result, ruling.Seq)
 		if ruling.Outcome == index.TooFast && errors.Is(err, context.DeadlineExceeded) {
@@ -133,10 +134,11 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 		}
 		if err != nil {
 			_, overloaded := errors.AsType[*admission.Refusal](err)
-			return nil, judged || count > 1 && !overloaded && !errors.Is(err, ErrTooFast), err
+			return nil, !onlyUnvetted && (judged || !overloaded && !errors.Is(err, ErrTooFast)), err
 		}
 		ruling = w.Judge(result)
 		line.note(ruling.Work)
+		onlyUnvetted = onlyUnvetted && ruling.Outcome == index.Unvetted
 		switch {
 		case ruling.Outcome == index.TooFast && ruling.Seq == 0: // It could not pay its toll, and left no trace.
 			o.tried = 0
@@ -191,6 +193,7 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *sea
 	}
 	// The basis comes before the look at the client. A node that was paused in between
 	// would otherwise take a basis that is past the client's retry.
+	triedBefore := o.tried
 	basis, err := o.next(&p.past, p.Index.Floor(), max(p.Index.Seq(), seen))
 	if err != nil {
 		return nil, err
@@ -205,6 +208,7 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *sea
 	}
 	try, err := w.Build(basis, last)
 	if err != nil {
+		o.tried = triedBefore // The fence that settles a refusal may need this basis.
 		return nil, err
 	}
 	command, err := p.guard(ctx, o, try)

@@ -48,8 +48,10 @@ type Origin struct {
 	Repeats uint64
 	// HungUp, which may be nil, reports whether the client has closed the connection.
 	HungUp func() bool
-	// AfterHold, which may be nil, refuses a request whose caller has lost its access while it was held.
+	// AfterHold, which may be nil, refuses a request whose caller has lost its access, or has other rights than it came with.
 	AfterHold func(context.Context) error
+	// Vetted is what Index.Enacted was just before the request last waited for the book to check its caller.
+	Vetted uint64
 
 	// named is the basis as it was stated, and onBranch says that this node has found it to be of its own log (basis.go).
 	named    Basis
@@ -112,6 +114,9 @@ func (o *Origin) Named() (call string, repeats uint64) {
 	}
 	return o.Call, o.Repeats
 }
+
+// IsDuty reports whether the origin is that of the node's own work.
+func (o *Origin) IsDuty() bool { return o.duty }
 
 // Date gives a named request that states no basis the Repeats that its provider has found for it.
 func (o *Origin) Date(repeats uint64) { o.Repeats = repeats }

@@ -9,6 +9,7 @@ package logs
 import (
 	"context"
 	"encoding/json"
+	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
@@ -26,11 +27,16 @@ type Pair struct {
 	index    *index.Index
 	book     *book.Book
 	secret   *secret.Secret
+
+	enacting        chan enactments
+	enactmentsBegun atomic.Uint64
 }
 
 // New returns the pair of a proposer's log and a book.
 func New(proposer *attempts.Proposer, b *book.Book, s *secret.Secret) *Pair {
-	return &Pair{proposer, proposer.Log, proposer.Index, b, s}
+	p := &Pair{proposer: proposer, log: proposer.Log, index: proposer.Index, book: b, secret: s, enacting: make(chan enactments, 1)}
+	p.enacting <- enactments{}
+	return p
 }
 
 // Writable reports why either log would refuse a write from this node now, if one would.

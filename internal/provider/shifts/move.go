@@ -108,12 +108,16 @@ func (t *try) foregone(c chosen, e *index.Entry, isUndone bool) *index.Verdict {
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "the provider has suspended this operator since the shift began"}
 	case isUndone: // A new token would lift the flag, and its operator might never see it.
 		return wasUndone
-	case t.index.HasPads() && t.usage.PadAgainst(t.caller, e.ID, e.Priority, e.Plan.Shift(t.ByUS)) != nil:
+	case t.entersOthersPad(e):
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "the plan enters a pad that the provider keeps for other operators"}
 	case e.Priority > t.caller.MaxPriority:
 		return &index.Verdict{Outcome: index.Forbidden, Reason: "this credential may not use the flight's priority"}
 	}
 	return t.index.Refusal(&t.head, e)
+}
+
+func (t *try) entersOthersPad(e *index.Entry) bool {
+	return t.index.HasPads() && t.usage.PadAgainst(t.caller, e.ID, e.Priority, e.Plan.Shift(t.ByUS)) != nil
 }
 
 // carryOut gives each member its final verdict.
@@ -210,7 +214,7 @@ func (t *try) round(ctx context.Context, members []*member) error {
 		switch {
 		case err != nil, v == nil:
 			return replica.ErrUnknown
-		case v.Outcome == index.TooFast:
+		case v.Outcome == index.TooFast, v.Outcome == index.Unvetted:
 			v = &index.Verdict{Shifted: slices.Repeat([]*index.Verdict{v}, len(batch))}
 		case v.Outcome != index.Done:
 			return replica.ErrUnknown
@@ -237,16 +241,29 @@ func (t *try) send(ctx context.Context, batch []*member) (replica.Pending, error
 			return nil, replica.ErrUnknown
 		}
 	}
-	command, err := t.command(t.index.Reader(admission.Computing(ctx)), batch)
+	basis := max(t.index.Seq(), t.head.Turn)
+	if !t.mayStillMove(ctx, batch) {
+		return nil, replica.ErrUnknown
+	}
+	command, err := t.command(t.index.Reader(admission.Computing(ctx)), basis, batch)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	return t.proposer.Log.SubmitSince(t.undos, t.index.Encode(command), replica.Ordinary)
 }
 
-func (t *try) command(reader *index.Reader, batch []*member) (_ *index.Shift, err error) {
+// mayStillMove must follow the taking of a command's basis. It is false if a bylaw that has changed
+// since the muster bars the batch. The try then ends, and the shift's repeat musters the flights again.
+func (t *try) mayStillMove(ctx context.Context, batch []*member) bool {
+	if t.ByUS == 0 || t.index.Enacted(t.proposer.Provider) == t.mustered {
+		return true
+	}
+	return t.writes.Vet(ctx, t.call) == nil && !slices.ContainsFunc(batch, func(m *member) bool { return t.entersOthersPad(m.entry) })
+}
+
+func (t *try) command(reader *index.Reader, basis uint64, batch []*member) (_ *index.Shift, err error) {
 	command := t.head
-	command.Basis, command.AnswerBy = max(t.index.Seq(), t.head.Turn), t.proposer.AnswerBy()
+	command.Basis, command.AnswerBy = basis, t.proposer.AnswerBy()
 	for _, m := range batch {
 		flight := index.Shifted{ID: m.ID, IfMatch: m.Token, OutOfLine: m.verdict != nil && m.verdict.Outcome == index.Costly}
 		switch {

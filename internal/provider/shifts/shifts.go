@@ -67,6 +67,8 @@ type try struct {
 	lineage undone.Lineage
 	// vouched is when its caller was last known to have its rights.
 	vouched time.Time
+	// mustered is what Index.Enacted was before the caller and the flights were checked against the bylaws.
+	mustered uint64
 }
 
 func (d *Desk) begin(ctx context.Context, call writes.Call, c access.Caller, name string, r Request) (*try, error) {
@@ -86,7 +88,7 @@ func (d *Desk) begin(ctx context.Context, call writes.Call, c access.Caller, nam
 	id := d.writer.PrivateID(c.Operator, "\x00shift\x00"+name)
 	mark := d.writer.PrivateID(c.Operator, "\x00shift\x00"+name+"\x00"+r.text())
 	head := index.Shift{ID: id, Mark: binary.BigEndian.Uint64(mark[:]) | 1, By: r.ByUS}
-	return &try{d, r, call, c, head, d.proposer.Log.Undos(), d.undone.Lineage(), time.Now()}, nil
+	return &try{d, r, call, c, head, d.proposer.Log.Undos(), d.undone.Lineage(), time.Now(), 0}, nil
 }
 
 // Shift carries out the shift that a caller has given a name, or what is left of it.
@@ -98,6 +100,7 @@ func (d *Desk) Shift(ctx context.Context, call writes.Call, c access.Caller, nam
 	if t.head.Turn, err = d.writes.TakeTurn(ctx, call, t.head.ID); err != nil {
 		return nil, err
 	}
+	t.mustered = call.Origin.Vetted
 	saved, err := t.takeOver(ctx)
 	if err != nil {
 		return nil, err

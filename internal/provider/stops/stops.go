@@ -2,6 +2,7 @@
 //
 // A stop is the provider's own rule, so it is in the book and rivals never hear of it. An activation
 // has waited for the book to check its credential, so it sees every stop that was answered before it was sent.
+// One that was under way by then is sent back to be checked again: see index.Enact.
 package stops
 
 import (
@@ -69,7 +70,7 @@ func (l List) Put(ctx context.Context, c access.Caller, s Stop) (created bool, _
 		return false, fail.Invalid("reason", "has %d bytes; the limit is %d", len(s.Reason), MaxReasonBytes)
 	}
 	value, _ := json.Marshal(s) // It holds only text, bytes and whole numbers.
-	existed, err := l.Logs.WriteRecord(ctx, prefix+s.ID, value, func(txn *book.Txn, _ bool) error {
+	existed, err := l.Logs.WriteRecord(ctx, prefix+s.ID, value, func(txn *book.Txn, adds bool) error {
 		others := 0
 		err := l.each(func(other Stop, stored []byte) {
 			switch key := prefix + other.ID; {
@@ -80,12 +81,19 @@ func (l List) Put(ctx context.Context, c access.Caller, s Stop) (created bool, _
 				others++
 			}
 		})
+		if err != nil || !adds {
+			return err
+		}
 		if others >= MaxStops {
 			return fail.Invalid("id", "there are %d ground stops already, which is the limit; lift one, or replace it", others)
 		}
-		return err
+		txn.Conditions = append(txn.Conditions, book.Fewer(prefix, uint32(MaxStops+len(txn.Deletes))))
+		return nil
 	})
-	return !existed, err
+	if err != nil {
+		return false, err
+	}
+	return !existed, l.Logs.Enact(ctx)
 }
 
 // Lift deletes a stop.

@@ -63,12 +63,18 @@ func (m *Meter) CheckFiling(ctx context.Context, c access.Caller, id index.ID, p
 	return m.checkLimits(c, id, priority, asked, m.tally.holds.lingering(c.Operator, m.index.Seq()))
 }
 
+// RefusePlans refuses a filing that enters another group's pad, or whose operator is suspended.
+// Both depend on what the flight is and holds, so each attempt asks again.
+func (m *Meter) RefusePlans(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) error {
+	if err := m.refuseOthersPads(ctx, c, id, priority, plans); err != nil {
+		return err
+	}
+	return m.RefuseSuspended(ctx, c, id)
+}
+
 // weighFiling returns what a filing counts for, or refuses it by what its operator holds already.
 func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) (asked share, err error) {
-	if err := m.refuseOthersPads(ctx, c, id, priority, plans); err != nil {
-		return asked, err
-	}
-	if err := m.RefuseSuspended(ctx, c, id); err != nil || c.Limits == (client.Limits{}) {
+	if err := m.RefusePlans(ctx, c, id, priority, plans); err != nil || c.Limits == (client.Limits{}) {
 		return asked, err
 	}
 	asked = share{flights: 1}

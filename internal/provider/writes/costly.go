@@ -27,7 +27,7 @@ func (w *Writer) Commit(ctx context.Context, call Call, class replica.Class, c *
 	var failed error
 	var searched time.Duration
 	first := w.index.Undoes(w.id, c) == index.UndoesNothing
-	v, err := w.Decide(ctx, call, Commands{Class: class, Rare: func() int64 { return index.RareWork(c) }, Build: build, Again: func(v *index.Verdict) bool {
+	v, err := w.Decide(ctx, call, Commands{Class: class, UnderBylaws: true, Rare: func() int64 { return index.RareWork(c) }, Build: build, Again: func(v *index.Verdict) bool {
 		// If a commit that named a least delay finds its window full, the verdict lists what blocks
 		// it at that delay. The operator wants what blocks it as asked, so it is judged here too.
 		if v.Outcome != index.Costly && (!v.WindowFull || c.From == 0) {
@@ -98,7 +98,7 @@ func (w *Writer) judgeAlone(ctx context.Context, reader *index.Reader, c *index.
 // A repeat is judged like a new call, and never gets its first try's answer. The flight may have moved since,
 // and that answer would tell its pilot to take off in a slot that a rival now holds.
 func (w *Writer) Activate(ctx context.Context, call Call, class replica.Class, c *index.Activate, check func() error) (*index.Verdict, error) {
-	return w.Decide(ctx, call, Commands{Class: class, Build: func(basis uint64, _ *index.Verdict) (index.Command, error) {
+	return w.Decide(ctx, call, Commands{Class: class, UnderBylaws: true, Build: func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		c.Basis = basis
 		return c, check()
 	}, Again: func(v *index.Verdict) bool {

@@ -36,6 +36,8 @@ type Commands struct {
 	Rare func() int64
 	// Alarms is the flight that the commands declare off nominal, or zero.
 	Alarms index.ID
+	// UnderBylaws is for commands that ask for sky. Vet then comes before each Build, which checks any bylaw that depends on the plan.
+	UnderBylaws bool
 }
 
 // Decide proposes commands until one gets a verdict that answers the call.
@@ -58,6 +60,11 @@ func (w *Writer) Decide(ctx context.Context, call Call, commands Commands) (*ind
 			return w.Repeats.recallAlarm(call, commands.Alarms)
 		},
 		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
+			if commands.UnderBylaws {
+				if err := w.Vet(ctx, call); err != nil {
+					return attempts.Try{}, err
+				}
+			}
 			var err error
 			command, err = commands.Build(basis, last)
 			if err == nil {
@@ -78,7 +85,7 @@ func (w *Writer) Decide(ctx context.Context, call Call, commands Commands) (*ind
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {
-			return attempts.Ruling{Again: again(v), Outcome: v.Outcome, Seq: v.Seq, Work: v.Work}
+			return attempts.Ruling{Again: again(v) || v.Outcome == index.Unvetted, Outcome: v.Outcome, Seq: v.Seq, Work: v.Work}
 		},
 	}.Decide(ctx, w.proposer)
 	if err == nil {
@@ -128,7 +135,11 @@ func (w *Writer) Order(ctx context.Context, call Call, class replica.Class, buil
 
 // IsTemporary reports whether a verdict says only "not this attempt".
 func IsTemporary(v *index.Verdict) bool {
-	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
+	switch v.Outcome {
+	case index.Superseded, index.Deferred, index.Behind, index.TooFast, index.Unvetted:
+		return true
+	}
+	return false
 }
 
 // IsTemporaryOrMissed also counts a refusal for nothing but missed tokens. This node took a

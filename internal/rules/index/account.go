@@ -21,6 +21,8 @@ type account struct {
 	restsUntil int64
 	// instalments is what its last large Switch has yet to do, or nil.
 	instalments *instalments
+	// enacted is the Seq of the last change to its bylaws. Writing it needs the state's mu.
+	enacted uint64
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
 	// deeds keep the ids that it has used.

@@ -34,7 +34,7 @@
 //
 //  3. The provider pays the toll, or the verdict is TooFast.
 //  4. The sender must be a member, and the fence must let the command pass. That drops a
-//     delayed try whose retry has been answered (fence.go).
+//     delayed try whose retry has been answered (fence.go). Its node must have checked the provider's latest bylaws (bylaws.go).
 //  5. A nearby standard intent that will be overdue by the time of the answer gets its hazard now
 //     (foresight.go). Then come the checks that need no search (commit_checks.go).
 //  6. The survey is compared with the plans that have come or gone since it was made

@@ -242,6 +242,9 @@ func (c *PutPad) prepare(_ *state, party string) step {
 		}
 		next.pads = newPadRegister(pads)
 		s.setRules(&next)
+		if pad.Group != 0 {
+			s.enact(party)
+		}
 		return &Verdict{Outcome: outcome}
 	}
 }

@@ -232,6 +232,9 @@ func (t *shifting) apply(s *state) *Verdict {
 	if !s.fence.clear(scoped(t.party, t.ID), t.Turn) {
 		return because(Superseded, "a later try of this shift has begun")
 	}
+	if t.By != 0 && t.Basis < s.accounts[t.party].enacted {
+		return unvetted()
+	}
 	s.deeds.keep(t.party, t.trace(), shiftDeeds)
 	verdicts := t.admit(s)
 	if t.By != 0 {

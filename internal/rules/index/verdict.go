@@ -29,13 +29,14 @@ const (
 	OverQuota                 // 403: the provider holds too much
 	TooFast                   // the provider writes too fast: try again once it has WritesLeft
 	Costly                    // too much work to judge now: see Commit.From, Commit.OutOfLine and Index.AwaitTicket
+	Unvetted                  // Basis is from before the provider's bylaws: check them, and try again
 )
 
 // String names the outcome, in a form fit for an error code or a metric's label.
 func (o Outcome) String() string {
 	return [...]string{
 		"invalid", "created", "done", "repeated", "refused", "deferred", "superseded", "behind", "needs_token",
-		"wrong_token", "not_found", "gone", "wrong_state", "forbidden", "over_quota", "too_fast", "costly",
+		"wrong_token", "not_found", "gone", "wrong_state", "forbidden", "over_quota", "too_fast", "costly", "unvetted",
 	}[o]
 }
 

@@ -69,8 +69,10 @@ type Call struct {
 	ctx    context.Context //nolint:containedctx // A parked call has no stack to keep it on.
 	cancel context.CancelFunc
 	// When the call began, the logs had been reset so many times.
-	began   time.Time
-	resets  int
+	began  time.Time
+	resets int
+	// enacted is what Index.Enacted was then, if the call is a write.
+	enacted uint64
 	parking parking
 	// stated is set on a write whose client stated a basis.
 	stated *statedWrite

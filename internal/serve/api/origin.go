@@ -90,11 +90,11 @@ func (c *Call) giveBasis(basis attempts.Basis) {
 	c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(basis), 10)}
 }
 
-// admitAgain is for a write that has been held. Its caller may have been revoked or suspended meanwhile, and that answered.
+// admitAgain is for a write that has been held, or sent back. Its caller may have been revoked or suspended meanwhile, and that answered.
 func (c *Call) admitAgain(ctx context.Context) error {
 	now, err := c.server.provider.Access.Authenticate(ctx, c.Bearer())
 	if err == nil && !now.HasRightsOf(c.Caller) {
-		return Fail(http.StatusServiceUnavailable, "not_ready", "the caller's rights changed while the request was held; nothing was proposed, so try again")
+		return Fail(http.StatusServiceUnavailable, "not_ready", "the caller's rights changed while the request was under way; nothing has changed, so try again")
 	}
 	return err
 }
@@ -160,7 +160,7 @@ func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
 // origin says how old a write is: by the basis in its header, or else by its socket.
 func (c *Call) origin() (origin attempts.Origin, key callKey, err error) {
 	conn, _ := c.Request.Context().Value(connKey{}).(net.Conn)
-	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
+	origin = attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context()), Vetted: c.enacted}
 	config, dated := &c.server.config, true
 	switch {
 	case c.isKeyed():

@@ -47,6 +47,6 @@ func (s *Server) skipIndex(ctx context.Context) (done bool) {
 		Action: &wire.Command_SkipIndex{SkipIndex: &wire.SkipIndex{}},
 	}
 	rand.Read(command.Nonce)
-	result, err := s.propose(ctx, 0, command, replica.Ordinary)
+	result, err := s.propose(ctx, new(call), command, replica.Ordinary)
 	return err == nil && result.Outcome == registry.Done
 }

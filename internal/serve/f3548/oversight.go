@@ -27,7 +27,7 @@ func (s *Server) Cancel(ctx context.Context, id index.ID, token index.Token) err
 		Action: &wire.Command_DeleteReference{DeleteReference: &wire.DeleteReference{ByProvider: true}},
 	}
 	rand.Read(command.Nonce)
-	result, err := s.propose(ctx, 0, command, replica.Urgent)
+	result, err := s.propose(ctx, new(call), command, replica.Urgent)
 	if err == nil && result.Outcome != registry.Done {
 		return provider.ErrIntentChanged
 	}

@@ -25,14 +25,14 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	}
 	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
 	rand.Read(command.Nonce)
-	result, err := s.propose(ctx, c.rare, command, class)
+	result, err := s.propose(ctx, c, command, class)
 	if err == nil && result.CheckKey != nil {
 		var checked uint64
 		if result, checked, err = result.CheckKey(ctx); err != nil {
 			return nil, fail.ErrTooLong
 		} else if result == nil {
 			command.GetPutReference().Checked = checked
-			result, err = s.propose(ctx, c.rare, command, class)
+			result, err = s.propose(ctx, c, command, class)
 		}
 	}
 	if err != nil {
@@ -55,12 +55,17 @@ func (s *Server) decideNoted(ctx context.Context, c *call, id index.ID, command 
 	return result, s.notebook.noteWrite(ctx, undos, result, isDeletion)
 }
 
-// propose sends a command until the log has judged it. rare is its index.RareWork.
-func (s *Server) propose(ctx context.Context, rare int64, command *wire.Command, class replica.Class) (*registry.Result, error) {
+// propose sends a command until the log has judged it.
+func (s *Server) propose(ctx context.Context, c *call, command *wire.Command, class replica.Class) (*registry.Result, error) {
 	result, proposed, err := attempts.Write[registry.Result]{
 		Origin: attempts.OriginOf(ctx),
-		Class:  class, Judge: ruling, Rare: func() int64 { return rare },
+		Class:  class, Judge: ruling, Rare: func() int64 { return c.rare },
 		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
+			if c.vet != nil {
+				if err := c.vet(ctx); err != nil {
+					return attempts.Try{}, err
+				}
+			}
 			command.Basis, command.AnswerBy = basis, s.Proposer.AnswerBy()
 			return attempts.Try{
 				Command: s.Registry.Encode(command),

@@ -171,15 +171,33 @@ func (s *Server) file(ctx context.Context, c *call, k kind, id index.ID, put *wi
 	if err := s.usses.checkHost(ctx, func() bool { return s.usses.isDeaf(id, put) }); err != nil {
 		return s.settleRefusal(ctx, c, id, err)
 	}
+	vetted := s.Registry.Index().Enacted(s.Provider)
 	release, err := s.admit(ctx, c, id, put, plan)
 	if err != nil {
 		return s.settleRefusal(ctx, c, id, err)
 	}
-	defer release()
+	defer func() { release() }()
+	var barred error
+	c.vet = func(ctx context.Context) error {
+		enacted := s.Registry.Index().Enacted(s.Provider)
+		if enacted == vetted || index.State(put.State) >= index.Nonconforming {
+			return nil
+		}
+		release()
+		if release, barred = s.admit(ctx, c, id, put, plan); barred != nil {
+			release = func() {}
+		}
+		vetted = enacted
+		return barred
+	}
 	if k.constraint {
 		put.ConstraintsMib = uint32(s.settingsOf(c.caller).Limits.StoredMiB)
 	}
-	return s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
+	err = s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
+	if c.vet = nil; barred != nil && api.Problem(barred).Status == http.StatusForbidden {
+		return s.settleRefusal(ctx, c, id, barred)
+	}
+	return err
 }
 
 // admit holds a write to its subject's limits and suspension, and counts it until release is called.

@@ -94,6 +94,8 @@ type call struct {
 	caller *token.Caller
 	// rare is the index.RareWork of its command.
 	rare int64
+	// vet, if set, may refuse each attempt once that has its basis.
+	vet func(context.Context) error
 }
 
 type route struct {

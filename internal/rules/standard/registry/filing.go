@@ -36,7 +36,13 @@ func (c *command) putReference(put *wire.PutReference) step {
 	if err := f.prepare(); err != nil {
 		return answer(refuse(Invalid, "%v", err))
 	}
-	return func(s *state) *Result { return f.noteRace(f.apply(s)) }
+	return func(s *state) *Result {
+		isNominal := index.State(f.put.State) < index.Nonconforming // A stray drone's sky waits for no second check.
+		if isNominal && c.Basis < c.machine.index.Enacted(c.party) {
+			return refuse(Again, "the provider has changed its own rules since this command was built")
+		}
+		return f.noteRace(f.apply(s))
+	}
 }
 
 // check finds what is wrong with the filing in any state.
