@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
+	"unicode"
 )
 
 // PassReport is a position of any provider's flight, with that flight's pass.
@@ -18,18 +20,23 @@ type PassReport struct {
 // as its bearer, and each that is tried in vain costs a round trip. So leave out flights that have ended.
 func (c *Client) ReportPositionsWithPasses(ctx context.Context, reports []PassReport) ([]ReportResult, error) {
 	signed, whole := dateAll(ctx, reports, func(r *PassReport) *Position { return &r.Position })
-	for i := range signed {
-		signed[i].Pass = standIn(signed[i].Pass, &signed[i].Position)
-	}
-	return whole.report(ctx, len(signed), func(results []ReportResult, numbers []int) ([]int, error) {
+	all := encodeEach(len(signed), func(i int) ([]byte, error) {
+		r := &signed[i]
+		r.Pass = standIn(r.Pass, &r.Position)
+		if strings.ContainsFunc(r.Reservation+r.Pass, unicode.IsControl) { // It may be the request's bearer.
+			return nil, errors.New("pass: the reservation or its pass has a control character")
+		}
+		return encodeJSON(r)
+	})
+	return whole.report(ctx, all, func(numbers []int) ([]int, error) {
 		for ; len(numbers) > 0; numbers = numbers[1:] {
 			first := &reports[numbers[0]]
-			again, err := reportRound(ctx, c.WithToken(first.Reservation+"."+standIn(first.Pass, nil)), "/v1/positions/passes", signed, results, numbers)
+			again, err := all.round(ctx, c.WithToken(first.Reservation+"."+standIn(first.Pass, nil)), "/v1/positions/passes", numbers)
 			refusal, _ := errors.AsType[*Error](err)
 			if refusal == nil || refusal.Status != http.StatusUnauthorized && refusal.Status != http.StatusGone {
 				return again, err
 			}
-			results[numbers[0]] = ReportResult{Status: refusal.Status, Error: &refusal.Problem}
+			all.results[numbers[0]] = ReportResult{Status: refusal.Status, Error: &refusal.Problem}
 		}
 		return nil, nil
 	})

@@ -42,9 +42,10 @@ type drone struct {
 	clock     clock
 	receivers receivers
 	identity  identity
-	// latest is the newest position, sound or not, and sequence is the number of its frame.
-	latest   client.Position
-	sequence byte
+	// latest is the newest position, sound or not. latestBoot is when its autopilot booted, and sequence is the number of its frame.
+	latest     client.Position
+	latestBoot time.Time
+	sequence   byte
 	// report is the newest position that may be reported. Its date never goes back.
 	report client.Position
 	// readings are those of report, or of unsure if there is one.
@@ -163,7 +164,9 @@ func (d *drone) hearFix(f *fix, m *common.MessageGpsRawInt, sequence byte, now t
 func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, now time.Time) {
 	d.clock.correct(milliseconds(m.TimeBootMs), sequence, now)
 	at := position(m, d.clock.date(milliseconds(m.TimeBootMs)))
-	d.identity.twins.compare(at, d.latest, d.stage == flying, now)
+	if sameBoot(d.clock.booted, d.latestBoot) { // Drones that booted apart are no twins, however near they are.
+		d.identity.twins.compare(at, d.latest, d.stage == flying, now)
+	}
 	if !timely(at.Time, now) || !at.Time.After(d.latest.Time) {
 		return
 	}
@@ -190,7 +193,7 @@ func (d *drone) hearPosition(m *common.MessageGlobalPositionInt, sequence byte, 
 	for _, w := range []*word{&d.landed, &d.standby, &d.disarmed} {
 		w.settle(d.sequence, sequence, at.Time)
 	}
-	d.latest, d.sequence = at, sequence
+	d.latest, d.latestBoot, d.sequence = at, d.clock.booted, sequence
 	if d.doubt != fixDiffers {
 		d.agreedAt = at.Time
 	}

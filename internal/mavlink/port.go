@@ -92,7 +92,7 @@ func (p *Port) receive(kinds *dialect.ReadWriter) {
 		if f == nil {
 			continue
 		}
-		if !signatures.accepts(got.Frame) {
+		if !signatures.accepts(got.Frame, f.Message) {
 			refusedAt = time.Now().UnixNano()
 		}
 		if f.ComponentID == byte(common.MAV_COMP_ID_AUTOPILOT1) {

@@ -11,7 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 )
 
 // Key is the secret with which drones sign their frames.
@@ -40,13 +42,13 @@ type verifier struct {
 	latest *[256]atomic.Uint64
 }
 
-// oldestNewStream is a minute, in timestamps. A stream that begins further back is a recording.
+// oldestNewStream is a minute, in timestamps. A stream that begins further back may be a recording.
 const oldestNewStream = 6_000_000
 
 type stream struct{ system, component, link byte }
 
-// accepts needs a frame whose message has not been decoded. With no key it accepts all.
-func (v verifier) accepts(f frame.Frame) bool {
+// accepts needs a frame whose message has not been decoded, and that message. With no key it accepts all.
+func (v verifier) accepts(f frame.Frame, m message.Message) bool {
 	if v.key == nil {
 		return true
 	}
@@ -60,12 +62,20 @@ func (v verifier) accepts(f frame.Frame) bool {
 	switch {
 	case stamp <= newest:
 		return false
-	case !isKnown && stamp+oldestNewStream < max(signingTime(time.Now()), latest.Load()):
+	case isKnown, isDatedNow(m):
+	case stamp+oldestNewStream < max(signingTime(time.Now()), latest.Load()):
 		return false
 	}
 	v.newest[from] = stamp
 	latest.Store(max(latest.Load(), stamp))
 	return true
+}
+
+// isDatedNow reports whether a message shows by itself that it is no recording.
+// A timestamp may not: once an ArduPilot is armed, that grows by only ten microseconds a frame.
+func isDatedNow(m message.Message) bool {
+	date, ok := m.(*common.MessageSystemTime)
+	return ok && signingTime(time.UnixMicro(int64(date.TimeUnixUsec)))+oldestNewStream >= signingTime(time.Now())
 }
 
 // signingTime counts tens of microseconds since 2015.

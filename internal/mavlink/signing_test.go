@@ -14,16 +14,21 @@ import (
 	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/bluenviron/gomavlib/v3/pkg/streamwriter"
 	"github.com/stretchr/testify/require"
 )
 
 func heartbeatFrom(t require.TestingT, system byte, key *Key) []byte {
+	return frameFrom(t, system, key, &common.MessageHeartbeat{SystemStatus: common.MAV_STATE_STANDBY})
+}
+
+func frameFrom(t require.TestingT, system byte, key *Key, m message.Message) []byte {
 	var wire bytes.Buffer
 	frames := &frame.Writer{ByteWriter: &wire, DialectRW: &dialect.ReadWriter{Dialect: heard}}
 	sender := streamwriter.Writer{FrameWriter: frames, Version: streamwriter.V2, SystemID: system, ComponentID: 1, Key: key}
 	require.NoError(t, errors.Join(frames.DialectRW.Initialize(), frames.Initialize(), sender.Initialize()))
-	require.NoError(t, sender.Write(&common.MessageHeartbeat{SystemStatus: common.MAV_STATE_STANDBY}))
+	require.NoError(t, sender.Write(m))
 	return wire.Bytes()
 }
 
@@ -121,4 +126,44 @@ func TestTimestampsFollowTheSigningGuide(t *testing.T) {
 		require.NoError(r, err)
 		require.Greater(r, sent.(*frame.V2Frame).SignatureTimestamp, signingTime(time.Now().Add(time.Minute)))
 	})
+}
+
+// Once it is armed, an ArduPilot's timestamp grows by one for each frame, however long the flight.
+func TestADroneWhoseTimestampsAreNoClockIsHeardOnceItSignsTheDate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		key, stamp := &Key{1}, signingTime(time.Now().Add(-10*time.Minute))
+		near, far := net.Pipe()
+		port, err := open(gomavlib.EndpointCustomClient{Connect: func(context.Context) (net.Conn, error) { return near, nil }}, key)
+		require.NoError(r, err)
+		defer port.Close()
+		isHeard := func(link byte, m message.Message) bool {
+			signed, wire := signedBy(r, key, m), frame.Writer{ByteWriter: far}
+			stamp++
+			signed.SignatureLinkID, signed.SignatureTimestamp = link, stamp
+			signed.Signature = signed.GenerateSignature(key)
+			require.NoError(r, errors.Join(wire.Initialize(), wire.Write(signed)))
+			select {
+			case <-port.Frames():
+				return true
+			case <-time.After(time.Second):
+				return false
+			}
+		}
+		dated := func(age time.Duration) message.Message {
+			return &common.MessageSystemTime{TimeUnixUsec: uint64(time.Now().Add(-age).UnixMicro())}
+		}
+		require.False(r, isHeard(0, &common.MessageHeartbeat{}))
+		require.False(r, isHeard(0, dated(61*time.Second)), "a recording")
+		require.True(r, isHeard(0, dated(0)))
+		require.True(r, isHeard(0, &common.MessageHeartbeat{}))
+		require.False(r, isHeard(1, &common.MessageHeartbeat{}), "another link shows its own date")
+	})
+}
+
+func signedBy(t require.TestingT, key *Key, m message.Message) *frame.V2Frame {
+	recording := frame.Reader{BufByteReader: bufio.NewReader(bytes.NewReader(frameFrom(t, system, key, m)))}
+	require.NoError(t, recording.Initialize())
+	read, err := recording.Read()
+	require.NoError(t, err)
+	return read.(*frame.V2Frame)
 }

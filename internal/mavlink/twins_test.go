@@ -65,6 +65,25 @@ func TestANearSpareNeverPassesForTheDroneInTheAir(t *testing.T) {
 	}
 }
 
+func TestASpareWithAHotStartDoesNotSilenceTheDroneInTheAir(t *testing.T) {
+	for _, outS := range []int{0, 4, 12, 40} {
+		for _, upS := range []int{1, 4, 5, 7} {
+			t.Run(fmt.Sprint(outS, " ", upS), func(t *testing.T) {
+				simulate(t, func(r *rig) {
+					r.run(Bridge{})
+					r.takeOff()
+					r.move(outS, 10, 0)
+					r.Cleanup(r.spareAt(-20, time.Now().Add(-time.Duration(upS)*time.Second)))
+					r.move(30, 10, 0)
+					require.WithinDuration(r, time.Now(), r.last().Time, 2*time.Second)
+					require.Equal(r, client.StatusAirborne, r.last().Status)
+					require.Zero(r, r.declarations)
+				})
+			})
+		}
+	}
+}
+
 // loseAndSwap leaves the drone hovering unheard. From then on the rig is a spare that has just booted on the first pad.
 func (r *rig) loseAndSwap(outS int) {
 	r.takeOff()

@@ -18,7 +18,7 @@ from test_client import NEWS, from_node, simulate
 
 from airpact import AsyncClient, OutcomeUnknown, Refused, Unreachable
 from airpact._nodes import now
-from airpact.types import Flight, Report
+from airpact.types import Flight, PassReport, Report
 
 URLS = [f"https://{name}.invalid" for name in "abc"]
 
@@ -164,6 +164,23 @@ class Outcomes(unittest.TestCase):
             simulate(call(1001))
         with self.assertRaises(OutcomeUnknown):  # A load balancer may have tried another node first.
             simulate(call(1))
+
+    def test_a_report_that_cannot_be_sent_costs_the_others_nothing(self) -> None:
+        def answer(request: httpx.Request) -> httpx.Response:
+            reports = json.loads(request.content)["reports"]
+            return from_node(200, json={"results": [{"status": int(one["altitude_m"])} for one in reports]})
+
+        async def call() -> None:
+            at: dict[str, Any] = {"point": [0, 0], "time": datetime.datetime.now(datetime.UTC)}
+            own = [Report(flight="f", altitude_m=m, **at) for m in (200, 200, 410)]
+            own[1].track_deg = float("nan")
+            results = await client(answer).report_all(own)
+            self.assertEqual([result.status for result in results], [200, 400, 410])
+            passes = [PassReport(reservation="r", flight_pass=p, altitude_m=200, **at) for p in ("A", "é", "AAAA")]
+            results = await client(answer).report_with_passes(passes)
+            self.assertEqual([result.status for result in results], [400, 400, 200])
+
+        simulate(call())
 
     def test_a_refusal_is_raised_although_a_later_page_fails(self) -> None:
         def answer(request: httpx.Request) -> httpx.Response:

@@ -1,6 +1,6 @@
 // Splits many drones' reports into requests, and sends again those that are turned away.
 
-import { needsBasis, worthRepeating } from "./calls.js";
+import { encode, needsBasis, worthRepeating } from "./calls.js";
 import { OutcomeUnknown } from "./errors.js";
 import type { ReportResult } from "./types.js";
 
@@ -13,7 +13,15 @@ type Send<R> = (reports: readonly R[]) => Promise<ReportResult[]>;
 // A report that was shed would have changed nothing, so its drone's next one will do.
 export const isTurnedAway = ({ status, error }: ReportResult) => worthRepeating(status) && error?.code !== "shed";
 
-export async function inBulk<R>(reports: readonly R[], send: Send<R>): Promise<ReportResult[]> {
+/** A report that cannot be prepared or encoded is refused alone, as a node would, so that one drone's NaN costs the others nothing. */
+export async function inBulk<R>(reports: readonly R[], prepare: (report: R) => R | Promise<R>, send: Send<R>): Promise<ReportResult[]> {
+  const prepared = await Promise.allSettled(reports.map(async (report) => prepare(JSON.parse(encode(report) ?? "") as R)));
+  const results = (await inParts(prepared.flatMap((one) => (one.status === "fulfilled" ? [one.value] : [])), send)).values();
+  const refusal = (reason: unknown) => ({ status: 400, error: { code: "invalid", message: String(reason) } });
+  return prepared.map((one) => (one.status === "fulfilled" ? (results.next().value as ReportResult) : refusal(one.reason)));
+}
+
+async function inParts<R>(reports: readonly R[], send: Send<R>): Promise<ReportResult[]> {
   const parts = [];
   for (let first = 0; first < reports.length; first += maxReports) {
     parts.push(settle(reports.slice(first, first + maxReports), send, reportRounds));

@@ -18,6 +18,14 @@ const stepBytes = 64 << 10;
 
 export const worthRepeating = (status: number) => status === 429 || status >= 500;
 
+export function encode(body: unknown): string | undefined {
+  return JSON.stringify(body, (name, value: unknown) => {
+    // It would be sent as null, which means "not given".
+    if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name}: ${value} is not a finite number`);
+    return value;
+  });
+}
+
 export interface Call {
   method: string;
   path: string;
@@ -59,11 +67,7 @@ class Tries {
 
   constructor(readonly call: Call) {
     this.writes = call.method !== "GET" && !postsThatRead.includes(call.path);
-    this.body = JSON.stringify(call.body, (name, value: unknown) => {
-      // It would be sent as null, which means "not given".
-      if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name}: ${value} is not a finite number`);
-      return value;
-    });
+    this.body = encode(call.body);
     this.headers = new Headers(call.headers);
     if (this.body !== undefined) this.headers.set("Content-Type", "application/json");
     if (this.writes) this.headers.set("Airpact-Call", crypto.randomUUID());

@@ -201,7 +201,7 @@ export class Client {
    * A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
    */
   async reportAll(reports: readonly Report[]): Promise<ReportResult[]> {
-    return inBulk(reports, (some) => this.#reportSome({ method: "POST", path: "/v1/positions" }, some));
+    return inBulk(reports, (report) => report, (some) => this.#reportSome({ method: "POST", path: "/v1/positions" }, some));
   }
 
   /**
@@ -212,10 +212,11 @@ export class Client {
     const passes = new Map<string, string>();
     const sign = async (report: PassReport) => {
       const token = await standIn(report.pass, report);
+      if (!/^[ -~]*$/.test(report.reservation + token)) throw new TypeError("pass: the reservation or its pass is not plain text"); // It may be the bearer.
       passes.set(token, report.pass);
       return { ...report, pass: token };
     };
-    return inBulk(await Promise.all(structuredClone(reports).map(sign)), (some) => this.#reportWithBearer(some, passes));
+    return inBulk(reports, sign, (some) => this.#reportWithBearer(some, passes));
   }
 
   /** Returns all that overlaps an area, each with only its volumes there. */

@@ -203,6 +203,21 @@ await test("reports of which a part was taken have an unknown outcome", async ()
   }
 });
 
+await test("a report that cannot be sent costs the others nothing", async () => {
+  const send: typeof fetch = (_, init) => {
+    const { reports } = JSON.parse(init?.body as string) as { reports: { altitude_m: number }[] };
+    return Promise.resolve(jsonFromNode({ results: reports.map(({ altitude_m }) => ({ status: altitude_m })) }));
+  };
+  const sky = new Client(threeNodes, "t", { fetch: send });
+  const first = { flight: "f", reservation: "r", pass: "AAAA", point: [0, 0], altitude_m: 200, time: "2027-03-01T17:00:00Z" };
+  const second = { ...first, altitude_m: 410 }, bad = { ...first, track_deg: NaN };
+  const own = sky.reportAll([first, bad, second]), withPasses = sky.reportPositionsWithPasses([bad, { ...first, pass: "torn\0" }, first, second]);
+  await simulate(Promise.all([own, withPasses]));
+  assert.deepEqual((await own).map(({ status }) => status), [200, 400, 410]);
+  assert.match((await own)[1]?.error?.message ?? "", /track_deg/);
+  assert.deepEqual((await withPasses).map(({ status }) => status), [400, 400, 200, 410]);
+});
+
 await test("a call that waited its turn has time for other nodes, unless it waited behind an outage", async () => {
   const diesAt = Date.now() + 3000;
   const send: typeof fetch = async (url) => {

@@ -264,7 +264,7 @@ class AsyncClient:
 
         A report whose status is 425, 429 or over 499 may or may not have been taken: send that drone's next one.
         """
-        return await in_bulk([_wire(report) for report in reports], self._report_some)
+        return await in_bulk(reports, _wire, self._report_some)
 
     async def report_with_passes(self, reports: Sequence[PassReport]) -> list[ReportResult]:
         """Is report_all at any provider, whose nodes this client names.
@@ -272,9 +272,16 @@ class AsyncClient:
         It signs each report with its pass, and sends no credential.
         Leave out flights that have ended, since each may cost a round trip.
         """
-        signed = [_wire(report) | {"pass": stand_in(report.flight_pass, report)} for report in reports]
-        passes = {one["pass"]: report.flight_pass for one, report in zip(signed, reports, strict=True)}
-        return await in_bulk(signed, lambda some: self._report_with_bearer(some, passes))
+        passes: dict[str, str] = {}
+
+        def sign(report: PassReport) -> Any:
+            token = stand_in(report.flight_pass, report)
+            if not re.fullmatch("[ -~]*", report.reservation + token):  # It may be the bearer.
+                raise ValueError("pass: the reservation or its pass is not plain text")
+            passes[token] = report.flight_pass
+            return _wire(report) | {"pass": token}
+
+        return await in_bulk(reports, sign, lambda some: self._report_with_bearer(some, passes))
 
     async def _report_some(self, reports: list[Any], bearer: str | None = None) -> list[ReportResult]:
         path = "/v1/positions/passes" if bearer else "/v1/positions"
