@@ -53,10 +53,10 @@ func TestUpgradeKeepsAProgramOfVersion4Apart(t *testing.T) {
 	}
 }
 
-// In version 4, a seat of the last release counts toward a bare majority only once its mirrors have answered its notice.
-func TestUpgradeLeavesTheLastReleaseABareMajorityInVersion4(t *testing.T) {
+// In version 4, a seat of v0.5.0 counts toward a bare majority only once its mirrors have answered its notice.
+func TestUpgradeLeavesV050ABareMajorityInVersion4(t *testing.T) {
 	p := startTwoPrograms(t, newOldPool(t, releaseOfVersion4(t), 5, 3), binary(t))
-	p.earlier = lastRelease(t)
+	p.earlier = releaseIn(t, "AIRPACT_VERSION5_BINARY")
 	flights := []*client.Flight{file(t, nodeClient(t, p.Nodes[0]), 0)}
 	p.roll(p.earlier, p.Nodes...)
 
