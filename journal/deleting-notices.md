@@ -19,4 +19,4 @@ The mark alone is not enough. Seats count acknowledgements for themselves, so th
 
 **What remains.** The census cannot speak for a node that the charter does not list, so such a node is heard. And with all three programs in one pool, a seat of 6fd9596b may count this program and 89deb96 together until two providers' word has halted 89deb96. So the manual says to finish the first upgrade before the second.
 
-**Tests.** `e2e.TestUpgradeKeepsAProgramOfVersion4Apart` and `e2e.TestUpgradeLeavesTheLastReleaseABareMajorityInVersion4` run real builds of all three. `simulation.TestSchedulesInVersion4` and `TestAbsentSeatSchedulesInVersion4` are unchanged.
+**Tests.** `e2e.TestUpgradeKeepsAProgramOfVersion4Apart` and `e2e.TestUpgradeLeavesV050ABareMajorityInVersion4` run real builds of all three. `simulation.TestSchedulesInVersion4` and `TestAbsentSeatSchedulesInVersion4` are unchanged.
