@@ -26,6 +26,8 @@ type Track struct {
 type TrackLeg struct {
 	Source int          `json:"source,omitzero"`
 	Points []TrackPoint `json:"points"`
+	// Unverified says that the reports came with a replaced pass, or rest on the word of the rival that took them.
+	Unverified bool `json:"unverified,omitzero"`
 }
 
 // TrackPoint is one report. Its altitude is above the WGS84 ellipsoid.
@@ -42,10 +44,10 @@ type Period struct {
 	Until time.Time `json:"until"`
 }
 
-// TrackGap is a Period with no reports.
+// TrackGap is a Period of which no report is recorded.
 type TrackGap struct {
 	Period
-	// Lost says that the provider may have had reports, and has no record of them. Otherwise none reached it.
+	// Lost is always true: reports may have been sent, since no provider can know that a drone was silent.
 	Lost bool `json:"lost"`
 }
 
@@ -62,7 +64,7 @@ func (c *Client) ReservationTrack(ctx context.Context, id string) (*Track, error
 // Flown says which of a provider's drones were in an area.
 type Flown struct {
 	Reservations []string `json:"reservations"`
-	// Lost are the times of which the provider may have lost tracks, so that other drones may have been there.
+	// Lost are the times of which the provider may lack reports, so that other drones may have been there.
 	Lost []Period `json:"lost"`
 	Next string   `json:"next,omitempty"`
 }
@@ -90,7 +92,7 @@ type ConformanceReport struct {
 	// Period begins later than was asked if the provider's records do, and ends no later than the present.
 	Period
 	Operators []OperatorConformance `json:"operators"`
-	// Lost are the times that a restore has lost. Flights of those times may be missing.
+	// Lost are the times of which the book has lost records. Flights of those times may be missing.
 	Lost []Period `json:"lost"`
 }
 

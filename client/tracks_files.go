@@ -21,7 +21,7 @@ func csvNumber(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }
 
 // WriteTracksCSV writes a row for each point and each gap, in the order of time for each flight. Names start with an apostrophe.
 func WriteTracksCSV(w io.Writer, tracks ...*Track) error {
-	rows := [][]string{{"time", "until", "what", "longitude", "latitude", "altitude_m", "leg", "source", "operator", "flight", "reservation"}}
+	rows := [][]string{{"time", "until", "what", "longitude", "latitude", "altitude_m", "leg", "source", "operator", "flight", "reservation", "unverified"}}
 	for _, t := range tracks {
 		first, names := len(rows), []string{csvText(t.Operator), csvText(t.Flight), t.Reservation}
 		for i, leg := range t.Legs {
@@ -31,22 +31,15 @@ func WriteTracksCSV(w io.Writer, tracks ...*Track) error {
 					what = "ground"
 				}
 				place := []string{csvNumber(p.Point[0]), csvNumber(p.Point[1]), csvNumber(p.AltitudeM), strconv.Itoa(i + 1), strconv.Itoa(leg.Source)}
-				rows = append(rows, slices.Concat([]string{p.Time.UTC().Format(csvTime), "", what}, place, names))
+				rows = append(rows, slices.Concat([]string{p.Time.UTC().Format(csvTime), "", what}, place, names, []string{strconv.FormatBool(leg.Unverified)}))
 			}
 		}
 		for _, gap := range t.Gaps {
-			rows = append(rows, slices.Concat([]string{gap.From.UTC().Format(csvTime), gap.Until.UTC().Format(csvTime), gap.what()}, make([]string, 5), names))
+			rows = append(rows, slices.Concat([]string{gap.From.UTC().Format(csvTime), gap.Until.UTC().Format(csvTime), "lost"}, make([]string, 5), names, []string{""}))
 		}
 		slices.SortStableFunc(rows[first:], func(a, b []string) int { return strings.Compare(a[0], b[0]) })
 	}
 	return csv.NewWriter(w).WriteAll(rows)
-}
-
-func (g TrackGap) what() string {
-	if g.Lost {
-		return "lost"
-	}
-	return "silent"
 }
 
 // Features returns GeoJSON features: a line or a point for each leg, with its times, and one with no geometry for each gap.
@@ -67,10 +60,10 @@ func (t *Track) Features() []map[string]any {
 		if len(places) == 1 {
 			geometry = map[string]any{"type": "Point", "coordinates": places[0]}
 		}
-		add(geometry, map[string]any{"what": "track", "times": times, "on_ground": onGround, "source": leg.Source, "error_m": t.ErrorM})
+		add(geometry, map[string]any{"what": "track", "times": times, "on_ground": onGround, "source": leg.Source, "unverified": leg.Unverified, "error_m": t.ErrorM})
 	}
 	for _, gap := range t.Gaps {
-		add(nil, map[string]any{"what": gap.what(), "from": gap.From, "until": gap.Until})
+		add(nil, map[string]any{"what": "lost", "from": gap.From, "until": gap.Until})
 	}
 	return features
 }

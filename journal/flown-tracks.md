@@ -42,6 +42,8 @@ So a reader keeps both legs, unless one is within the tolerance of the other. Th
 
 ## Lost, or silent
 
+Tracks no longer claim a silence, and the losses at the end of this page are mended: see [reports kept by their taker](reports-kept-by-their-taker.md).
+
 A mark on each track that has been lost would need whoever loses it to know. So the proof is the other way round: a node vouches for a time once the book has all its pieces of that time, and any hole that nobody vouches for is lost. A restore, a cut, a crash of every node, expiry and the time before the gate all come out right by that one rule.
 
 At first any pause in listening threw away the two minutes that a node had yet to vouch for. Every election would then have turned true silences into losses. A node now keeps each finished stretch, and drops them only if its book is replaced.

@@ -105,7 +105,7 @@ func (n *incident) gather(ctx context.Context, c *client.Client, at time.Time, a
 			flew[id] = true
 		}
 		for _, lost := range flown.Lost {
-			n.doubt("Tracks may be LOST from %s to %s, so other drones may have been there.", utc(lost.From), utc(lost.Until))
+			n.doubt("Some reports may NOT be recorded from %s to %s, so other drones may have been there.", utc(lost.From), utc(lost.Until))
 		}
 	}
 	either := maps.Clone(held)
@@ -140,8 +140,12 @@ func (n *incident) addHolders(ctx context.Context, c *client.Client, provider st
 		n.doubt("It is NOT known which plans held the area, since this node's history was full.")
 	}
 	for _, h := range past.Holdings {
-		if h.Provider == provider && h.Kind == client.KindReservation {
+		switch {
+		case h.Provider != provider:
+		case h.Kind == client.KindReservation:
 			held[h.ID] = true
+		case h.Kind == client.KindHazard: // History does not name a hazard's flight.
+			n.doubt("The provider's hazard %s covered the area. Its flight is shown only if its plan, or a recorded report, is there too.", h.ID)
 		}
 	}
 	return nil

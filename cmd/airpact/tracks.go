@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,21 +62,20 @@ func (p *printer) track(t *client.Track) {
 			if at.OnGround {
 				row[4] = "on the ground"
 			}
+			if leg.Unverified {
+				row[4] = strings.TrimPrefix(row[4]+", unverified", ", ")
+			}
 			rows = append(rows, row)
 		}
 	}
 	if len(t.Legs) > 0 {
 		p.table(rows)
-		p.sayf("Every report is within %g m of the straight lines between these points.", t.ErrorM)
+		p.sayf("Every recorded report is within %g m of the straight lines between these points.", t.ErrorM)
 	} else if len(t.Gaps) == 0 {
-		p.sayf("The flight has no reports.")
+		p.sayf("No report of the flight is recorded.")
 	}
 	for _, gap := range t.Gaps {
-		if gap.Lost {
-			p.sayf("The record is LOST from %s to %s. The drone may have reported then.", utc(gap.From), utc(gap.Until))
-		} else {
-			p.sayf("No report came from %s to %s.", utc(gap.From), utc(gap.Until))
-		}
+		p.sayf("NOT recorded from %s to %s. The drone may have reported then.", utc(gap.From), utc(gap.Until))
 	}
 }
 
@@ -139,7 +139,7 @@ func (p *printer) conformance(report *client.ConformanceReport, asked time.Time)
 		p.sayf("The provider has NO record of the time before that.")
 	}
 	for _, lost := range report.Lost {
-		p.sayf("A restore has LOST the records from %s to %s. Flights of that time may be missing.", utc(lost.From), utc(lost.Until))
+		p.sayf("The provider has LOST the records from %s to %s. Flights of that time may be missing.", utc(lost.From), utc(lost.Until))
 	}
 }
 

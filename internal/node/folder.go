@@ -38,6 +38,7 @@ const (
 	BookDir          = DataDir + "/book"
 	HistoryDir       = DataDir + "/history"
 	bookCacheDir     = DataDir + "/book-cache"
+	reportsDir       = DataDir + "/reports"
 	earlierBookFile  = "replaces-a-book"
 	lockFile         = "node.pid"
 )

@@ -17,6 +17,8 @@ package node
 //     whose name ends in -thin has hashes in place of some providers' holdings. drafts/ has those that are not yet
 //     certified, and minutes/ the minute so far at the last few snapshots. If lost: the node fetches it from its
 //     peers.
+//   - data/reports/: The positions that this node has taken, of any provider's drones, until that provider's book
+//     has them: see tracks/spool.go. Private, not encrypted. If lost: tracks lack those that no other node heard.
 //   - data/*.damaged/, data/*.damaged-N/: Folders and files that failed their checks. The node never deletes them.
 //     If lost: nothing, once the node is ready.
 //   - data/*.mending/, data/*.mended/, data/*.arriving/, data/*.tmp/: A repaired log, while it is built and while

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
@@ -160,6 +162,7 @@ func (n *node) openProvider() (err error) {
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
 		Revocations: n.revocations, FirstVersion: n.charters.Present.InForce(),
 		ReplacesABook: n.replacesABook(), ListStored: n.listStored,
+		TrackNetwork: n.mesh.Network(mesh.Tracks), TrackDisk: vfs.Default, TrackFolder: n.path(reportsDir),
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/access"
@@ -82,6 +84,10 @@ type Config struct {
 	Book    *book.Book
 	Steps   *timeline.Steps
 	Network reports.Network
+	// TrackNetwork, TrackDisk and TrackFolder are those of tracks.Config.
+	TrackNetwork tracks.Network
+	TrackDisk    vfs.FS
+	TrackFolder  string
 	// ListStored, if set, is backup.Provider.Stored.
 	ListStored func(context.Context) (*backup.Listing, error)
 	// WebhookTransport, if set, stands in for the network between this node and operators' receivers.
@@ -208,6 +214,7 @@ func New(config Config) (*Provider, error) {
 	p.Timelines = timeline.New(p.steps, timelineFlights{p}, p.proposer, p.book, p.Pair)
 	p.Tracks = tracks.New(tracks.Config{
 		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, BookIsOpen: p.Access.BookIsOpen,
+		Node: p.node, Network: config.TrackNetwork, Disk: config.TrackDisk, Folder: config.TrackFolder,
 	})
 	p.Conformity = conformity.New(conformity.Config{
 		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, MayLead: p.mayLead,
@@ -221,7 +228,7 @@ func New(config Config) (*Provider, error) {
 	p.tracker = newTracker(p)
 	p.Reports = reports.New(reports.Config{
 		Proposer: p.proposer, Writes: p.Writes, Flights: p.flights, Passes: p.Passes, Undone: p.Undone,
-		Network: config.Network, Key: config.Key.Public().(ed25519.PublicKey), Moved: p.inCustody.moved, Heard: p.Tracks.Hear,
+		Network: config.Network, Key: config.Key.Public().(ed25519.PublicKey), Moved: p.inCustody.moved, Tracks: p.Tracks,
 		IsFlagged: func(id index.ID) bool { latest, _ := p.News.Latest(id); return len(latest.Flags) > 0 },
 	})
 	unobserve := p.index.Observe(&p.tracker.inbox)

@@ -328,12 +328,27 @@ func (l *Log) Status() replica.Status {
 type network struct {
 	pool *Pool
 	node *Node
+	// provider is the node's.
+	provider string
+	// channel is positionChannel or trackChannel.
+	channel int
 }
+
+const positionChannel, trackChannel = 0, 1
+
+// DropMessages loses the positions and tracks that this node sends to the nodes for which drop is true. It may be nil.
+func (n *Node) DropMessages(drop func(to string) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.drops = drop
+}
+
+func (w network) Send(to string, message []byte) { w.Post(to, message) }
 
 func (w network) Listen(onMessage func(string, string, []byte), _ func(string), _ func(string, net.Conn)) {
 	w.node.mu.Lock()
 	defer w.node.mu.Unlock()
-	w.node.receive = onMessage
+	w.node.receive[w.channel] = onMessage
 }
 
 func (network) Push(string) {}
@@ -343,8 +358,13 @@ func (w network) Post(to string, message []byte) {
 	if peer == nil || peer.IndexLog.Available() != nil {
 		return
 	}
+	w.node.mu.Lock()
+	drops := w.node.drops
+	w.node.mu.Unlock()
 	peer.mu.Lock()
-	receive := peer.receive
+	receive := peer.receive[w.channel]
 	peer.mu.Unlock()
-	receive(w.node.Name, w.node.config.ID, message)
+	if receive != nil && (drops == nil || !drops(to)) {
+		receive(w.node.Name, w.provider, message)
+	}
 }

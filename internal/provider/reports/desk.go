@@ -38,9 +38,8 @@ type Config struct {
 	// IsFlagged reports whether one of the provider's own flights is known to have a flag.
 	IsFlagged func(index.ID) bool
 	// Moved is told of each flight whose position has been heard.
-	Moved func(index.ID)
-	// Heard is given each position of the provider's own flights, in any order. It must be brief.
-	Heard func(index.ID, index.Report)
+	Moved  func(index.ID)
+	Tracks Tracks
 }
 
 // Desk takes the reports at one node. It is safe for concurrent use.
@@ -55,7 +54,7 @@ type Desk struct {
 	undone    *undone.Keeper
 	network   *pacedNetwork
 	moved     func(index.ID)
-	heard     func(index.ID, index.Report)
+	tracks    Tracks
 	isFlagged func(index.ID) bool
 
 	positions positions
@@ -66,7 +65,7 @@ type Desk struct {
 func New(c Config) *Desk {
 	d := &Desk{
 		id: c.Proposer.Provider, key: c.Key, index: c.Proposer.Index, proposer: c.Proposer, writes: c.Writes, flights: c.Flights,
-		passes: c.Passes, undone: c.Undone, network: newPacedNetwork(c.Network), moved: c.Moved, heard: c.Heard, isFlagged: c.IsFlagged,
+		passes: c.Passes, undone: c.Undone, network: newPacedNetwork(c.Network), moved: c.Moved, tracks: c.Tracks, isFlagged: c.IsFlagged,
 	}
 	d.lastWords.words, d.lastWords.since = map[index.ID]lastWord{}, time.Now()
 	d.positions.reports = map[index.ID]heardPosition{}

@@ -26,6 +26,22 @@ func newPacedNetwork(network Network) *pacedNetwork {
 	return &pacedNetwork{Network: network, pushAt: map[string]time.Time{}}
 }
 
+// pushWaiting sends at once what waits for its link. A push that was due a moment ago may not have run yet.
+func (n *pacedNetwork) pushWaiting() {
+	peers := make([]string, 0, 16)
+	n.mu.Lock()
+	now := time.Now()
+	for to, at := range n.pushAt {
+		if now.Sub(at) < time.Second {
+			peers = append(peers, to)
+		}
+	}
+	n.mu.Unlock()
+	for _, to := range peers {
+		n.Push(to)
+	}
+}
+
 // Send pushes a message at once, or else sharePause after the last push to that peer.
 func (n *pacedNetwork) Send(to string, message []byte) {
 	n.Post(to, message)

@@ -84,9 +84,6 @@ type heardPosition struct {
 // notePosition takes in a report, unless it has a later one whose date can be true.
 func (d *Desk) notePosition(e *index.Entry, at Position) {
 	id := e.ID
-	if records.IsFlightOf(d.id, e) {
-		d.heard(id, at.exact())
-	}
 	s, latest := &d.positions, max(d.proposer.Time(), d.index.LatestPossible(), d.proposer.Now().UnixMicro())+index.MaxForesight
 	s.mu.Lock()
 	if was := s.reports[id]; at.Time > was.Time || was.Time > latest {
@@ -179,6 +176,9 @@ func (d *Desk) receivePosition(from, provider string, message []byte) {
 		return
 	}
 	if records.AnswersFor(provider, e) || e.PassKey != (index.PassKey{}) && sharedKey(message, m, at, provider) == e.PassKey {
+		if records.IsFlightOf(d.id, e) {
+			d.tracks.Hear(e.ID, at.exact())
+		}
 		d.notePosition(e, at)
 	}
 }

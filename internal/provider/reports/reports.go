@@ -58,6 +58,7 @@ type Report struct {
 	marginUS  int64
 	// routineBy is the copy of the flight by which IsRoutine found it so.
 	routineBy *index.Entry
+	recording
 }
 
 // Own returns a report of the caller's own flight, whoever has custody.
@@ -94,6 +95,7 @@ var errNeedsFreshCopy = errors.New("the report must be judged behind a barrier")
 
 // Take answers any report, and logs it first if that changes anything.
 func (r *Report) Take(ctx context.Context, call Call) (Tracking, error) {
+	defer r.Finish()
 	d := r.desk
 	lineage := d.undone.Lineage()
 	t, err := Tracking{}, errNeedsFreshCopy
@@ -102,7 +104,8 @@ func (r *Report) Take(ctx context.Context, call Call) (Tracking, error) {
 	}
 	if errors.Is(err, errNeedsFreshCopy) {
 		var e *index.Entry
-		if e, err = r.freshFlight(ctx, call); err == nil {
+		e, err = r.freshFlight(ctx, call)
+		if r.record(e); err == nil {
 			t, err = r.trackAndTell(ctx, call, e, true)
 		}
 	}
@@ -324,4 +327,6 @@ func (r *Report) publish(t Tracking) {
 	}
 	r.proveIf(d.index.NeedsProof(d.id, t.Entry), t.Entry.ID)
 	d.sharePosition(t.Entry, r.report)
+	r.record(t.Entry)
+	r.isShared = true
 }

@@ -12,11 +12,12 @@ import (
 // its place stands for a report whether or not that was answered, and the first report that it does not stand for is not routine.
 
 // IsRoutine reports whether a report would change nothing, as far as this node has heard. If not, it is for Take.
+// It is the first step of every report, so it also gives the report to its flight's track.
 func (r *Report) IsRoutine() bool {
-	if r.givesBack {
+	r.routineBy = r.localFlight()
+	if r.record(r.routineBy); r.givesBack {
 		return false
 	}
-	r.routineBy = r.localFlight()
 	_, isRoutine := r.asRoutine(r.routineBy)
 	return isRoutine
 }

@@ -1,6 +1,6 @@
 package tracks
 
-// This file knows in which times a hole in a track is the drone's silence.
+// This file knows in which times the provider has kept the reports that reached its nodes.
 //
 // A node vouches for a time only if it ran and followed both logs all through it, and once the book has every piece that
 // it made of that time. The record comes after those pieces in the book's log, so no restore or cut keeps it without them.

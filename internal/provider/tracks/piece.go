@@ -39,6 +39,8 @@ type point struct {
 	lng, lat, alt int32 // in units, and in decimetres
 	source        uint16
 	onGround      bool
+	// unverified says that the report came with a replaced pass, or rests on the word of the rival that took it.
+	unverified bool
 }
 
 func (p point) ground() int64 {
@@ -57,7 +59,10 @@ func comparePoints(a, b point) int {
 
 // follows reports whether p can come next in a run. A run never crosses the antimeridian, as GeoJSON's lines must not.
 func (p point) follows(last point) bool {
-	if p.source != last.source || p.ms <= last.ms || p.ms-last.ms > silenceMS {
+	if p.source != last.source || p.unverified != last.unverified {
+		return false
+	}
+	if p.ms <= last.ms || p.ms-last.ms > silenceMS {
 		return false
 	}
 	return max(p.lng-last.lng, last.lng-p.lng) <= fullTurn/2
@@ -134,7 +139,7 @@ type piece struct {
 	crowded bool
 }
 
-// seal sorts and thins reports, of which there must be some. Nodes that have heard the same ones make the same record.
+// seal sorts and thins reports, of which there must be some, all verified or all not. Nodes that have heard the same ones make the same record.
 func seal(id index.ID, reports []point, crowded bool) (_ book.Put, firstMS int64) {
 	slices.SortFunc(reports, comparePoints)
 	reports = slices.Compact(reports)
@@ -171,12 +176,18 @@ func slotKey(slot int64) string {
 	return string(binary.BigEndian.AppendUint32([]byte(piecePrefix), uint32(max(slot, 0))))
 }
 
-// encode writes varints: whether it is crowded, and then each run's source, length and points. A
+// The flags in a piece's first byte.
+const crowdedFlag, unverifiedFlag = 1, 2
+
+// encode writes varints: its flags, and then each run's source, length and points. A
 // point is its differences from the one before, in time (doubled, and odd on the ground) and in each coordinate.
 func (p piece) encode(slotStartMS int64) []byte {
 	value, last := []byte{0}, point{ms: slotStartMS}
 	if p.crowded {
-		value[0] = 1
+		value[0] |= crowdedFlag
+	}
+	if p.runs[0].first().unverified {
+		value[0] |= unverifiedFlag
 	}
 	for _, r := range p.runs {
 		value = binary.AppendVarint(binary.AppendVarint(value, int64(r.first().source)), int64(len(r)))
@@ -196,7 +207,8 @@ func parsePiece(key string, value []byte) (id index.ID, p piece, ok bool) {
 	if len(name) < 4+len(id) || len(value) < 2 {
 		return id, p, false
 	}
-	id, p.crowded, value, ok = index.ID(name[4:]), value[0] == 1, value[1:], true
+	unverified := value[0]&unverifiedFlag != 0
+	id, p.crowded, value, ok = index.ID(name[4:]), value[0]&crowdedFlag != 0, value[1:], true
 	read := func() int64 {
 		n, size := binary.Varint(value)
 		ok, value = ok && size > 0, value[max(size, 0):]
@@ -211,7 +223,7 @@ func parsePiece(key string, value []byte) (id index.ID, p piece, ok bool) {
 		r := make(run, points)
 		for i := range r {
 			time := read()
-			r[i] = point{last.ms + time>>1, last.lng + int32(read()), last.lat + int32(read()), last.alt + int32(read()), source, time&1 == 1}
+			r[i] = point{last.ms + time>>1, last.lng + int32(read()), last.lat + int32(read()), last.alt + int32(read()), source, time&1 == 1, unverified}
 			last = r[i]
 		}
 		p.runs = append(p.runs, r)

@@ -117,7 +117,7 @@ func TestAFloodOfReportsIsBoundedAndSaysSo(t *testing.T) {
 		at := geo.LngLat{Lng: random.Float64()*360 - 180, Lat: random.Float64()*180 - 90}
 		k.Hear(index.ID{}, index.Report{Point: at, AltitudeM: random.Float64() * 9000, Time: (someMS + i) * 1000, Source: uint16(i * 7)})
 	}
-	require.Len(t, k.shards[0].buffers[index.ID{}].reports, maxReports)
+	require.Len(t, k.shards[0].buffers[stream{}].reports, maxReports)
 	k.sealDue(true)
 	_, p, ok := parsePiece(k.unsaved[0].Key, k.unsaved[0].Value)
 	require.True(t, ok && p.crowded)

@@ -23,10 +23,8 @@ import (
 const (
 	// pieceSpanMS is more than a piece can span: a buffer's patience, and reports that are dated early and late.
 	pieceSpanMS = 3 * 60_000
-	// earlyMS is how long before its plan a flight is looked for, if its activation is not recorded.
-	earlyMS = 24 * 60 * 60_000
-	// briefMS is too short a time to count as lost. Nodes look at whether they listen only once a turn.
-	briefMS = 2_000
+	// aroundMS is how long before and after a flight its reports are looked for. A drone may report before its activation, and after its end.
+	aroundMS = 24 * 60 * 60_000
 )
 
 // Track returns that of the caller's flight.
@@ -59,12 +57,13 @@ type held struct {
 	heard  []span
 }
 
-// hold takes the wanted flights' pieces, and then passes the book's barrier.
-func (k *Keeper) hold(ctx context.Context, now int64, wanted func(index.ID, span) bool) (h held, _ error) {
-	if err := admission.Of(ctx).WorkLong(); err != nil {
-		return h, fail.Explain(err)
-	}
-	open := map[index.ID]buffer{}
+// Held returns pieces of all the reports that this node has in memory. A backup takes them before it reads the book.
+func (k *Keeper) Held() []book.Put {
+	return k.inMemory(k.config.Proposer.Time(), func(index.ID, span) bool { return true }).pieces
+}
+
+func (k *Keeper) inMemory(now int64, wanted func(index.ID, span) bool) (h held) {
+	var open []batch
 	k.mu.Lock()
 	h.heard = k.heardUpTo(now / 1000)
 	for _, s := range k.unsaved {
@@ -75,23 +74,36 @@ func (k *Keeper) hold(ctx context.Context, now int64, wanted func(index.ID, span
 	for i := range k.shards {
 		s := &k.shards[i]
 		s.mu.Lock()
-		for id, b := range s.buffers {
-			if wanted(id, span{b.earliestMS, b.latestMS + 1}) {
-				open[id] = buffer{reports: slices.Clone(b.reports), crowded: b.crowded}
+		for name, b := range s.buffers {
+			if wanted(name.flight, span{b.earliestMS, b.latestMS + 1}) {
+				open = append(open, batch{name.flight, slices.Clone(b.reports), b.crowded})
 			}
 		}
 		s.mu.Unlock()
 	}
 	k.mu.Unlock()
-	for id, b := range open {
-		put, _ := seal(id, b.reports, b.crowded)
+	for _, b := range open {
+		put, _ := seal(b.flight, b.reports, b.crowded)
 		h.pieces = append(h.pieces, put)
 	}
-	return h, k.config.Logs.FreshBook(ctx)
+	return h
+}
+
+// hold takes the wanted flights' pieces, and passes the book's barrier. That wait ends the call's turn, so it takes another for the book's scan.
+func (k *Keeper) hold(ctx context.Context, now int64, wanted func(index.ID, span) bool) (h held, _ error) {
+	if err := admission.Of(ctx).WorkLong(); err != nil {
+		return h, fail.Explain(err)
+	}
+	h = k.inMemory(now, wanted)
+	if err := k.config.Logs.FreshBook(ctx); err != nil {
+		return h, err
+	}
+	return h, fail.Explain(admission.Of(ctx).WorkLong())
 }
 
 func (k *Keeper) track(ctx context.Context, e *index.Entry) (*client.Track, error) {
 	now := k.config.Proposer.Time()
+	owed := k.courier.owed()
 	h, err := k.hold(ctx, now, func(id index.ID, _ span) bool { return id == e.ID })
 	if err != nil {
 		return nil, err
@@ -114,14 +126,13 @@ func (k *Keeper) track(ctx context.Context, e *index.Entry) (*client.Track, erro
 	if len(spells) > 0 {
 		aloft = span{spells[0].From / 1000, spells[len(spells)-1].Until / 1000}
 	}
-	search := span{aloft.from - pieceSpanMS, aloft.until + pieceSpanMS}
-	if len(spells) > 0 && spells[0].State == "" {
-		search.from -= earlyMS
-	}
-	unheard, err := k.unheard(aloft, h.heard) // The book gains pieces before it vouches for them, so this comes first.
+	planStart, planEnd := e.Plan.Span()
+	search := span{min(aloft.from, planStart/1000, now/1000) - aroundMS, min(max(aloft.until, planEnd/1000)+aroundMS, now/1000+pieceSpanMS)}
+	unheard, err := k.unheard(search, h.heard) // The book gains pieces before it vouches for them, so this comes first.
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
 	}
+	unheard = append(unheard, owed...)
 	runs, crowded, err := k.runsOf(e.ID, search, h.pieces)
 	if err != nil {
 		return nil, fail.Unavailable(fail.TheBook, err)
@@ -129,25 +140,18 @@ func (k *Keeper) track(ctx context.Context, e *index.Entry) (*client.Track, erro
 	var covered []span
 	for _, leg := range join(runs, unheard) {
 		t.Legs, covered = append(t.Legs, leg.shown()), append(covered, span{leg.first().ms, leg.last().ms})
+		aloft = span{min(aloft.from, leg.first().ms), max(aloft.until, leg.last().ms)} // A drone may fly on after a cancellation.
 	}
-	for _, gap := range aloft.without(covered) {
-		lost := gap.isLost(unheard)
-		silent := gap.until-gap.from > silenceMS && !slices.ContainsFunc(crowded, gap.meets)
-		if lost || silent {
-			t.Gaps = append(t.Gaps, client.TrackGap{Period: gap.period(), Lost: lost})
-		}
-	}
-	for _, lost := range crowded {
-		t.Gaps = append(t.Gaps, client.TrackGap{Period: lost.period(), Lost: true})
+	gaps := slices.DeleteFunc(aloft.without(covered), func(gap span) bool { return gap.until-gap.from <= silenceMS && !gap.isLost(unheard) })
+	for _, gap := range append(gaps, crowded...) {
+		t.Gaps = append(t.Gaps, client.TrackGap{Period: gap.period(), Lost: true})
 	}
 	slices.SortFunc(t.Gaps, func(a, b client.TrackGap) int { return a.From.Compare(b.From) })
 	return t, nil
 }
 
-// isLost reports whether reports may have come in a hole, since no node vouches for it.
-func (s span) isLost(unheard []span) bool {
-	return slices.ContainsFunc(unheard, func(u span) bool { return min(u.until, s.until)-max(u.from, s.from) > briefMS })
-}
+// isLost reports whether a hole, however short, may hide reports, since no node vouches for all of it.
+func (s span) isLost(unheard []span) bool { return slices.ContainsFunc(unheard, s.meets) }
 
 func (s span) period() client.Period { return records.Period(s.from*1000, s.until*1000) }
 
@@ -205,10 +209,15 @@ func (r run) at(ms int64) point {
 	return between(r[max(i-1, 0)], r[i], ms)
 }
 
+// speaksFor reports whether r has the source of a report, and is trusted no less.
+func (r run) speaksFor(p point) bool {
+	return r.first().source == p.source && (p.unverified || !r.first().unverified)
+}
+
 // standsFor reports whether r is within the tolerance of another run all through that. Both are straight between their points.
 func (r run) standsFor(other run) bool {
 	from, until := other.first().ms, other.last().ms
-	if r.first().source != other.first().source || from < r.first().ms || until > r.last().ms {
+	if !r.speaksFor(other.first()) || from < r.first().ms || until > r.last().ms {
 		return false
 	}
 	within := r[sort.Search(len(r), func(i int) bool { return r[i].ms >= from }):sort.Search(len(r), func(i int) bool { return r[i].ms > until })]
@@ -216,7 +225,7 @@ func (r run) standsFor(other run) bool {
 }
 
 func (r run) shown() client.TrackLeg {
-	leg := client.TrackLeg{Source: int(r.first().source)}
+	leg := client.TrackLeg{Source: int(r.first().source), Unverified: r.first().unverified}
 	for _, p := range r {
 		at := p.place()
 		leg.Points = append(leg.Points, client.TrackPoint{

@@ -49,10 +49,14 @@ func (k *Keeper) Start(ctx context.Context, duties *attempts.Duties) {
 	duties.Every(ctx, turnInterval, func() { k.save(ctx, false) })
 	duties.Go(func() { k.answer(ctx) })
 	duties.Go(func() { persist(ctx, k.ask) })
+	k.courier.start(ctx, duties)
 }
 
 // Flush saves all that the node has heard, as it stops.
-func (k *Keeper) Flush(ctx context.Context) { k.save(ctx, true) }
+func (k *Keeper) Flush(ctx context.Context) {
+	k.courier.flush()
+	k.save(ctx, true)
+}
 
 func (k *Keeper) mayWrite() bool {
 	return k.book.PoolVersion() >= firstVersion && k.book.Available() == nil && k.config.BookIsOpen()
@@ -106,12 +110,12 @@ func (k *Keeper) sealDue(all bool) (openMS int64) {
 	for i := range k.shards {
 		s := &k.shards[i]
 		s.mu.Lock()
-		for id, b := range s.buffers {
-			if reports, crowded := b.take(id, all); len(reports) > 0 {
-				taken = append(taken, batch{id, reports, crowded})
+		for name, b := range s.buffers {
+			if reports, crowded := b.take(name.flight, all); len(reports) > 0 {
+				taken = append(taken, batch{name.flight, reports, crowded})
 			}
 			if len(b.reports) == 0 {
-				delete(s.buffers, id)
+				delete(s.buffers, name)
 			} else {
 				openMS = min(openMS, b.earliestMS)
 			}

@@ -23,6 +23,8 @@ const (
 	maxSearchMS = 24 * 60 * 60_000
 	// pagePieces keeps a page to some tens of milliseconds.
 	pagePieces = 20_000
+	// briefMS is how far a run is carried on, to meet the next piece's.
+	briefMS = 2_000
 )
 
 // Flown returns a page of the flights whose drones may have been in an area during its time. Pages may repeat a flight.
@@ -43,17 +45,19 @@ func (k *Keeper) Flown(ctx context.Context, area *geo.Plan, page string) (*clien
 		keys = keys.After(string(after))
 	}
 	now := k.config.Proposer.Time()
+	awaited := k.courier.awaited(now / 1000) // The book gains reports before they cease to be awaited, so this comes first.
 	h, err := k.hold(ctx, now, func(_ index.ID, s span) bool { return page == "" && s.meets(near) })
 	if err != nil {
 		return nil, err
 	}
 	out := &client.Flown{Reservations: []string{}, Lost: []client.Period{}}
 	if page == "" {
-		unheard, err := k.unheard(span{during.from, min(max(during.until, during.from+1), now/1000)}, h.heard)
+		past := span{during.from, min(max(during.until, during.from+1), now/1000)}
+		unheard, err := k.unheard(past, h.heard)
 		if err != nil {
 			return nil, fail.Unavailable(fail.TheBook, err)
 		}
-		for _, lost := range unheard {
+		for _, lost := range past.without(past.without(append(unheard, awaited...))) { // That merges them.
 			out.Lost = append(out.Lost, lost.period())
 		}
 	}

@@ -88,10 +88,10 @@ func (k *Keeper) copyBuffers() {
 		var copies []batch
 		s := &k.shards[i]
 		s.mu.Lock()
-		for id, b := range s.buffers {
+		for name, b := range s.buffers {
 			before := slices.DeleteFunc(slices.Clone(b.reports), func(p point) bool { return p.ms >= b.cutMS })
 			after := slices.DeleteFunc(slices.Clone(b.reports), func(p point) bool { return p.ms < b.cutMS })
-			copies = append(copies, batch{id, before, b.crowded}, batch{id, after, b.crowded})
+			copies = append(copies, batch{name.flight, before, b.crowded}, batch{name.flight, after, b.crowded})
 		}
 		s.mu.Unlock()
 		k.queue(copies)

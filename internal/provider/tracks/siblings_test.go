@@ -86,6 +86,6 @@ func TestANodeThatReturnsReadsWhatCameBefore(t *testing.T) {
 		w.b.Kill()
 		w.b.Restart(w)
 		w.wait(time.Second)
-		require.Equal(w, []string{"leg 0-19"}, w.story(w.b))
+		require.Equal(w, []string{"leg 0-19", "lost 19-21"}, w.story(w.b), "it cannot vouch for the moment of its restart")
 	})
 }

@@ -4,11 +4,13 @@
 // only joins a buffer (this file). Once a minute that is thinned to a piece of a few points (piece.go), which goes into the
 // book (save.go). The book then copies it, backs it up and restores it like any other record.
 //
-// Every node hears the reports, and holds its pieces until the book has them. So the loss of a node loses nothing.
-// When it returns, the others save what it lacks (siblings.go).
+// Every node hears the reports, and holds its pieces until the book has them. When a node returns, the others save what
+// it lacks (siblings.go). Those messages may be dropped, so the node that takes a report, at any provider, also keeps
+// it on disk (spool.go) and offers it again (courier.go) until the book of the flight's provider has it (absorb.go).
 //
-// A track with a hole cannot say by itself whether the drone was silent or the record was lost. So a node
-// also saves which times it has listened through, after all their pieces (listened.go). A hole in any other time is lost.
+// No node can know that a drone was silent, since a report may have gone to a rival that is out of reach. So every gap
+// says only that nothing is recorded. A node also saves which times it has listened through (listened.go), so that a
+// search can name the times in which the provider kept no tracks, and no leg is drawn across one.
 package tracks
 
 import (
@@ -16,6 +18,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -50,6 +54,12 @@ type Config struct {
 	Timelines *timeline.Keeper
 	// BookIsOpen is false while a restore could drop what is written.
 	BookIsOpen func() bool
+	// Node is this node's name in the charter.
+	Node    string
+	Network Network
+	// Disk and Folder are where the node keeps the reports that it has taken. With no Disk, those last only as long as the Keeper.
+	Disk   vfs.FS
+	Folder string
 }
 
 // Keeper keeps and reads tracks at one node. It is safe for concurrent use.
@@ -58,6 +68,7 @@ type Keeper struct {
 	book    *book.Book
 	records records.Store
 	shards  [shardCount]shard
+	courier *courier
 
 	// saving is held through a turn of saving.
 	saving chan struct{}
@@ -71,7 +82,13 @@ type Keeper struct {
 
 type shard struct {
 	mu      sync.Mutex
-	buffers map[index.ID]*buffer
+	buffers map[stream]*buffer
+}
+
+// stream names a buffer. Unverified reports have their own, so that a thief with a replaced pass cannot crowd out the drone's.
+type stream struct {
+	flight     index.ID
+	unverified bool
 }
 
 // buffer has a flight's reports that are in no piece yet. It is never empty.
@@ -90,26 +107,32 @@ type buffer struct {
 func New(c Config) *Keeper {
 	k := &Keeper{config: c, book: c.Book, records: records.Store{Book: c.Book}, saving: make(chan struct{}, 1)}
 	for i := range k.shards {
-		k.shards[i].buffers = map[index.ID]*buffer{}
+		k.shards[i].buffers = map[stream]*buffer{}
 	}
+	k.courier = newCourier(c, k)
 	return k
 }
 
 func (k *Keeper) shardOf(id index.ID) *shard { return &k.shards[id[0]%shardCount] }
 
 // Hear takes a report of one of the provider's flights. It never waits for a log or a disk.
-func (k *Keeper) Hear(id index.ID, r index.Report) {
-	p := point{
+func (k *Keeper) Hear(id index.ID, r index.Report) { k.hear(id, pointOf(r)) }
+
+func pointOf(r index.Report) point {
+	return point{
 		ms: r.Time / 1000, lng: int32(math.Round(r.Point.Lng * unitsPerDegree)), lat: int32(math.Round(r.Point.Lat * unitsPerDegree)),
 		alt: int32(math.Round(r.AltitudeM * 10)), source: r.Source, onGround: r.OnGround,
 	}
-	s := k.shardOf(id)
+}
+
+func (k *Keeper) hear(id index.ID, p point) {
+	s, name := k.shardOf(id), stream{id, p.unverified}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b := s.buffers[id]
+	b := s.buffers[name]
 	if b == nil {
 		b = &buffer{reports: make([]point, 0, 64), earliestMS: p.ms, cutMS: cutAfter(id, p.ms)}
-		s.buffers[id] = b
+		s.buffers[name] = b
 	}
 	b.earliestMS, b.latestMS = min(b.earliestMS, p.ms), max(b.latestMS, p.ms)
 	if !b.follows {

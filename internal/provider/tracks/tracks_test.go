@@ -106,10 +106,12 @@ func (w *world) story(n *providertest.Node) (story []string) {
 		for _, p := range leg.Points {
 			require.Less(w, geo.DistanceM(placeAt(p.Time.Sub(w.start).Seconds()), geo.LngLat{Lng: p.Point[0], Lat: p.Point[1]}), 0.2)
 		}
-		story = append(story, fmt.Sprintf("leg %v-%v", w.since(leg.Points[0].Time), w.since(leg.Points[len(leg.Points)-1].Time)))
+		kind := map[bool]string{false: "leg", true: "unverified"}[leg.Unverified]
+		story = append(story, fmt.Sprintf("%s %v-%v", kind, w.since(leg.Points[0].Time), w.since(leg.Points[len(leg.Points)-1].Time)))
 	}
 	for _, gap := range track.Gaps {
-		story = append(story, fmt.Sprintf("%s %v-%v", map[bool]string{true: "lost", false: "silent"}[gap.Lost], w.since(gap.From), w.since(gap.Until)))
+		require.True(w, gap.Lost)
+		story = append(story, fmt.Sprintf("lost %v-%v", w.since(gap.From), w.since(gap.Until)))
 	}
 	return story
 }
@@ -178,13 +180,13 @@ func TestATrackOutlastsTheLeaderThatNeverSavedIt(t *testing.T) {
 	})
 }
 
-func TestASilenceIsNotALoss(t *testing.T) {
+func TestASilenceIsOnlyNotRecorded(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fly(w.a, 10)
 		w.wait(30 * time.Second)
 		w.fly(w.a, 10)
 		w.wait(20 * time.Second)
-		want := []string{"leg 0-9", "leg 40-49", "silent 9-40", "silent 49-70"}
+		want := []string{"leg 0-9", "leg 40-49", "lost 9-40", "lost 49-70"}
 		require.Equal(w, want, w.story(w.b))
 		w.end(w.a)
 		w.a.IndexLog.Cut(true) // An election afterwards leaves what the nodes have heard.
@@ -195,10 +197,11 @@ func TestASilenceIsNotALoss(t *testing.T) {
 		w.wait(3 * time.Minute)
 		w.restart()
 		require.Equal(w, want, w.story(w.a))
+		require.Empty(w, w.flown(0, 5, 60).Lost)
 	})
 }
 
-func TestWhatEveryNodeLosesInACrashIsLost(t *testing.T) {
+func TestWhatEveryNodeLosesWithItsParcelsIsLost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fly(w.a, 20)
 		w.restart()
@@ -232,7 +235,7 @@ func TestNodesThatStopCleanlyLoseNothing(t *testing.T) {
 		w.end(w.a)
 		w.b.Tracks.Flush(w.ctx())
 		w.restart()
-		require.Equal(w, []string{"leg 15-34", "silent 0-15"}, w.story(w.a))
+		require.Equal(w, []string{"leg 15-34", "lost 0-15"}, w.story(w.a))
 	})
 }
 

@@ -24,6 +24,7 @@ const (
 	Parting
 	Listings
 	Tiles
+	Tracks
 	channelCount
 )
 

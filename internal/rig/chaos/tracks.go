@@ -1,7 +1,7 @@
 package chaos
 
-// This file flies drones along a zigzag, and reads their tracks. A crash may lose reports, so a track need not be
-// whole. It must invent nothing, keep within its error, and never call the drone silent when it was answered.
+// This file flies drones along a zigzag, and reads their tracks. A track must invent nothing, and never
+// call a drone silent. Each report that was answered must be within its error, or else in a gap.
 
 import (
 	"context"
@@ -55,7 +55,7 @@ func (s *street) trackRound(ctx context.Context, round int, j *journal) error {
 		northM := 4 * math.Abs(float64(i-trackReports/2))
 		at := client.Position{Point: client.LngLat{centre[0], centre[1] + northM/trackDegreeM}, AltitudeM: altitudeM, Time: time.Now().Truncate(time.Millisecond)}
 		sent = append(sent, at)
-		if answer, err := node.ReportPosition(ctx, flight, at); err == nil && answer.Doubt == "" {
+		if _, err := node.ReportPosition(ctx, flight, at); err == nil {
 			answered = append(answered, at)
 		}
 	}
@@ -82,12 +82,16 @@ func faultOfTrack(track *client.Track, sent, answered []client.Position) string 
 			}
 		}
 	}
+	if slices.ContainsFunc(track.Gaps, func(g client.TrackGap) bool { return !g.Lost }) {
+		return "calls the drone silent"
+	}
 	for _, at := range answered {
-		if slices.ContainsFunc(track.Gaps, func(g client.TrackGap) bool { return !g.Lost && g.From.Before(at.Time) && at.Time.Before(g.Until) }) {
-			return "calls the drone silent"
-		}
-		if offM, isCovered := offTrackM(track, at); isCovered && offM > track.ErrorM {
+		isMarked := slices.ContainsFunc(track.Gaps, func(g client.TrackGap) bool { return !at.Time.Before(g.From) && !at.Time.After(g.Until) })
+		switch offM, isCovered := offTrackM(track, at); {
+		case isCovered && offM > track.ErrorM:
 			return "is further from a report than it says"
+		case !isCovered && !isMarked:
+			return "lacks a report, and marks no gap"
 		}
 	}
 	return ""
@@ -97,9 +101,10 @@ func faultOfTrack(track *client.Track, sent, answered []client.Position) string 
 func offTrackM(track *client.Track, at client.Position) (offM float64, isCovered bool) {
 	offM = math.Inf(1)
 	for _, leg := range track.Legs {
-		for i, b := range leg.Points[1:] {
-			a := leg.Points[i]
-			if share := float64(at.Time.Sub(a.Time)) / float64(b.Time.Sub(a.Time)); share >= 0 && share <= 1 {
+		for i, b := range leg.Points {
+			a := leg.Points[max(i-1, 0)]
+			if !at.Time.Before(a.Time) && !at.Time.After(b.Time) {
+				share := float64(at.Time.Sub(a.Time)) / float64(max(b.Time.Sub(a.Time), 1))
 				offM, isCovered = min(offM, trackDegreeM*math.Abs(a.Point[1]+share*(b.Point[1]-a.Point[1])-at.Point[1])), true
 			}
 		}

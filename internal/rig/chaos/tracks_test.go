@@ -25,5 +25,6 @@ func TestAWrongTrackIsCaught(t *testing.T) {
 	require.Empty(t, fault([]client.TrackGap{{Period: all, Lost: true}}, at(0, 0)))
 	require.Contains(t, fault([]client.TrackGap{{Period: all}}, at(0, 0)), "silent")
 	require.Contains(t, fault(nil, at(0, 0), at(2, 0)), "further")
+	require.Contains(t, fault(nil, at(0, 0), at(1, 10)), "lacks")
 	require.Contains(t, fault(nil, at(0, 0), at(1, 11)), "invents")
 }

@@ -53,13 +53,13 @@ func TestARegulatorGetsATrackAndBothReportsAfterARestoreToo(t *testing.T) {
 		track := asRegulator("track", "--reservation", flight.Reservation)
 		rows, err := csv.NewReader(strings.NewReader(airpact(t, append(track, "--csv")...))).ReadAll()
 		require.NoError(t, err)
-		require.Equal(t, []string{"'@operator", "'-1e5", flight.Reservation}, rows[1][8:])
+		require.Equal(t, []string{"'@operator", "'-1e5", flight.Reservation}, rows[1][8:11])
 		line := gjson.Get(airpact(t, append(track, "--geojson")...), "features.0.geometry")
 		require.Equal(t, "LineString", line.Get("type").Str)
 		require.Equal(t, volume.CeilingM+9, line.Get("coordinates|@reverse|0.2").Num)
 
 		said := airpact(t, incident...)
-		require.Regexp(t, `(?s)Flight -1e5 of @operator.*Its drone was in.*filed.*activated.*nonconforming.*ended.*Every report is within 5 m`, said)
+		require.Regexp(t, `(?s)Flight -1e5 of @operator.*Its drone was in.*filed.*activated.*nonconforming.*ended.*Every recorded report is within 5 m`, said)
 		require.NotContains(t, said+airpact(t, append(incident, "--json")...), "Ada")
 		require.Regexp(t, `(?s)"plan".*"track"`, airpact(t, append(incident, "--geojson")...))
 		times := gjson.Get(airpact(t, append(conformance, "--json")...), "operators.0")
@@ -93,5 +93,5 @@ func TestARegulatorGetsATrackAndBothReportsAfterARestoreToo(t *testing.T) {
 	airpact(t, "restore", "--dir", dir, backup)
 	airpact(t, "credentials", "confirm", "--dir", dir, "--all")
 	require.Equal(t, before, requireAnswers())
-	require.Contains(t, airpact(t, conformance...), "A restore has LOST the records")
+	require.Contains(t, airpact(t, conformance...), "The provider has LOST the records")
 }

@@ -93,6 +93,7 @@ func (b *bulk) serve(ctx context.Context) error {
 	}
 	b.reports, b.results = make([]reports.Report, len(in.Reports)), make([]client.ReportResult, len(in.Reports))
 	b.take(ctx, in.Reports)
+	b.call.server.provider.Reports.HandOver()
 	return b.call.JSON(http.StatusOK, client.ReportResults{Results: b.results})
 }
 
@@ -172,6 +173,7 @@ func (b *bulk) set(ctx context.Context, i int, tracking reports.Tracking, err er
 		b.results[i] = client.ReportResult{Status: http.StatusOK, Conformance: resultOf(&b.reports[i], tracking)}
 		return
 	}
+	b.reports[i].Finish()
 	problem := Problem(b.call.trueReason(ctx, err))
 	if problem == errInternal {
 		b.call.server.config.Logger.Error("a report failed", "error", err)

@@ -87,11 +87,13 @@ func (c *Call) serveReport(ctx context.Context, read func(*positionInput) (repor
 	}
 	if err != nil || !report.IsRoutine() {
 		if err := cmp.Or(c.Classify(true), err); err != nil {
+			report.Finish()
 			return err
 		}
 		return c.takeReport(ctx, &report)
 	}
 	if err := c.ticket.ClassifyRoutine(); err != nil {
+		report.Finish()
 		return err
 	}
 	return c.AfterRound(ctx, func(ctx context.Context, c *Call) error {
@@ -117,6 +119,7 @@ func (c *Call) takeReport(ctx context.Context, report *reports.Report) error {
 }
 
 func (c *Call) answerReport(report *reports.Report, tracking reports.Tracking) error {
+	c.server.provider.Reports.HandOver()
 	return c.JSON(http.StatusOK, resultOf(report, tracking))
 }
 

@@ -1,0 +1,47 @@
+# Reports are kept by the node that took them
+
+## The problem
+
+A report reached its track only if it was accepted, and then by one message that could be dropped. A node vouched for any time in which it had run, so the track called each such loss a silence. Independent testing showed that for reports that were shed, came after a cancellation or a revocation, or were taken by a rival behind a firewall. The last kind had been answered with 200.
+
+## The rules
+
+1. A report is recorded once its sender and position are checked, before anything decides its answer.
+2. Its taker keeps it on disk until the book of the flight's provider has it.
+3. Every gap means "not recorded". `lost` stays in the answer and is always true, so earlier clients read it rightly.
+
+## Options
+
+Only the chosen design was built. The other figures are computed for a provider with 33,000 reports a second.
+
+| Option | Outcome |
+|---|---|
+| Number the messages, and vouch only for times with none missing | It marks a loss and does not prevent it |
+| Answer only once a second node has acknowledged, or the disk has synced | A round trip or a sync for each report, and a drone in trouble would wait for a provider that is down |
+| Keep until a node has acknowledged from memory | That node can crash in the next 80 s, and a provider may have one node |
+| Keep until a node says that all it heard up to some number is saved | Each node needs a state for each sender, which its restart must void |
+| Send every report by a second, reliable channel in place of the first | It needs a proof or a signature with each report, about 200 bytes for 39 |
+| Offer every parcel again after two minutes, and let the provider write what its book lacks | Chosen. The receiver keeps no state, and an offer may be repeated or go to any node |
+
+Parcels are 30 s long because the check costs a seek for each flight in each parcel. At 10 s that would be 10,000 seeks a second.
+
+The usual message waited up to 10 ms for its link, so a node could answer and die with it. The links are now pushed before the answer. A bulk still pays once, but a single report pays a system call for each node that follows its flight.
+
+The spool is never synced. A sync on the log's disk could delay a clearance, and a report is already in its provider's memory when it is answered.
+
+## What was kept, against the first plan
+
+The plan was to delete `listened.go`. But `flown` would then say "no drone, and nothing lost" after every node had lost power, and a leg would be drawn across that loss. So nodes still vouch, and that is used only to add doubt. With no silence to protect, the allowance of 2 s went too.
+
+`flown` must also know of reports that are still at a rival. Asking every node at each search was the first idea. One dead node would then make every answer doubtful, even about last month. So each node tells each other what it owes once a second, and only the time since a node was last heard is in doubt. That time is in memory: a node that has restarted doubts the whole period until it has heard from all.
+
+## What it gives up
+
+- **A rival's late reports carry no proof.** A proof of the pass cannot be checked once that pass has been replaced, and a restore replaces them all. Dropping such reports would lose confirmed ones, so they are kept and marked `unverified`. A lying rival can so add marked points to a track. They have their own buffers, so they cannot crowd out true ones.
+- A rival has the exact positions that it took on its disk for two minutes, or for as long as their provider is away.
+- A credential is checked against the node's own copy of the book. A report that comes just as its credential is revoked is recorded, and then refused.
+- A report whose message is dropped is missing for two minutes, and a leg may be drawn through its time meanwhile.
+
+## Cost
+
+Each report is 39 bytes in a file for two minutes, so about 50 MB at a node that takes 11,000 a second. The spool is bounded at 256 MB on disk and 32 MB in memory. What it drops is named by `flown` for as long as its taker runs.
