@@ -80,7 +80,7 @@ func TestAReportWhoseMessageIsDroppedIsOfferedAgain(t *testing.T) {
 }
 
 func TestReportsOutlastACrashOfEveryNodeOfTheirProvider(t *testing.T) {
-	withDisks(t, func(w *world, rival *providertest.Node) {
+	withDisks(t, func(w *world, _ *providertest.Node) {
 		w.fly(w.a, 10)
 		w.a.Kill()
 		w.b.Kill()
