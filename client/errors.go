@@ -26,6 +26,8 @@ type Problem struct {
 	Field string `json:"field,omitempty"`
 	// PassesLeft may come with CodePassesPending. It falls while the node replaces passes.
 	PassesLeft int `json:"passes_left,omitzero"`
+	// PlaceHeld may come with a position report's 401 or 410. It says that the report keeps others out of the drone's place all the same.
+	PlaceHeld bool `json:"place_held,omitzero"`
 }
 
 // Error is a node's answer other than success. Obstacles is filled in for a 409.

@@ -1,6 +1,8 @@
 package provider_test
 
 import (
+	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -53,7 +55,7 @@ func TestACancelledDroneKeepsItsSkyUntilItsFlightIsEnded(t *testing.T) {
 	}
 }
 
-func TestARevokedPassClosesNoSkyForACancelledFlight(t *testing.T) {
+func TestARevokedPassKeepsACancelledDronesSkyAndFreesNone(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		issued, err := a.Issue(w.ctx(), admin, access.Credential{Operator: "acme"})
@@ -66,7 +68,22 @@ func TestARevokedPassClosesNoSkyForACancelledFlight(t *testing.T) {
 		require.NoError(w, errorOf(a.Cancel(w.ctx(), acme, "f", "")))
 		w.wait(20 * time.Second)
 		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
-		require.Error(w, errorOf(w.Node("charlie-1").Reports.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(0.02))))
+		rival := w.Node("charlie-1")
+		isHeld := func(at reports.Position) bool {
+			refusal, _ := errors.AsType[*provider.Error](errorOf(rival.Reports.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at)))
+			require.Equal(w, http.StatusGone, refusal.Status)
+			return refusal.PlaceHeld
+		}
+		require.True(w, isHeld(at(0.02)))
+		w.wait(time.Second)
+		parked := at(0.02)
+		parked.OnGround, parked.Parked = true, true
+		require.False(w, isHeld(parked))
+		require.Error(w, errorOf(rival.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+		require.True(w, w.isClosed(0.02), "a thief frees nothing")
+
+		w.fails(http.StatusGone, errorOf(a.End(w.ctx(), provider.Caller{Operator: "acme"}, "f", "")))
+		require.False(w, isHeld(at(0.02)))
 		require.False(w, w.isClosed(0.02))
 	})
 }

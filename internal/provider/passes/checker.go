@@ -67,7 +67,7 @@ func (c *Checker) Admit(ctx context.Context, id index.ID, text string, secret in
 	case shown.IsOf(e), e.Seal == 0 && c.passSigner(id, shown.Pass) == e.Owner:
 		return e, nil
 	case e.PassHash != index.PassHash{}:
-	case secret.Hash() == e.EndHash, e.Owner == c.id && shown.key() == index.KeyOfPass(Make(c.secret, id, e.Seal)):
+	case secret.Hash() == e.EndHash, e.Owner == c.id && shown.Key() == index.KeyOfPass(Make(c.secret, id, e.Seal)):
 		return e, nil
 	}
 	return nil, ErrBad
@@ -96,11 +96,6 @@ func (c *Checker) passSigner(id index.ID, pass []byte) string {
 	return ""
 }
 
-// IsReplaced reports whether a text is the pass that a flight's drone may still be using. e may be nil.
-func IsReplaced(e *index.Entry, text string) bool {
-	return e.AwaitsNewPass() && e.HasReplaced(Read(text).key())
-}
-
 // ErrBad refuses a pass.
 var ErrBad = fail.New(http.StatusUnauthorized, "unauthorized", "this is no pass for this reservation, its flight was never activated, or a revocation has replaced it")
 
@@ -122,7 +117,7 @@ func (c *Checker) HolderOf(id index.ID, text string) Holder {
 	case e == nil:
 	case Read(text).IsOf(e):
 		return Holder{Owner: e.Owner}
-	case IsReplaced(e, text):
+	case e.HasReplaced(Read(text).Key()):
 		return Holder{e.Owner, true}
 	}
 	return Holder{}

@@ -47,7 +47,8 @@ func Read(text string) Shown {
 // IsGiven reports whether the caller has shown anything.
 func (s Shown) IsGiven() bool { return s.Pass != nil || s.Signed != nil }
 
-func (s Shown) key() index.PassKey {
+// Key returns that of the pass which was shown, or which the signatures claim to be made with.
+func (s Shown) Key() index.PassKey {
 	if s.Signed != nil {
 		return s.Signed.Key()
 	}

@@ -23,7 +23,7 @@ func TestANodeTakesWhatTheClientsSign(t *testing.T) {
 	require.NoError(t, json.Unmarshal(text, &cases))
 	for _, c := range cases {
 		pass, shown := Read(c.Pass), Read(c.Token)
-		require.Equal(t, pass.key(), shown.key())
+		require.Equal(t, pass.Key(), shown.Key())
 		if shown.Signed == nil {
 			continue
 		}

@@ -141,10 +141,7 @@ func (r *Report) freshFlight(ctx context.Context, call Call) (*index.Entry, erro
 	if err == nil {
 		return e, nil
 	}
-	if e := d.index.Get(r.id); errors.Is(err, passes.ErrBad) && passes.IsReplaced(e, r.passText) {
-		return nil, d.keepPlace(ctx, call.Call, e, r.report)
-	}
-	return nil, d.trailIfClosed(ctx, call.Call, r.id, r.report, err)
+	return nil, d.keepPlace(ctx, call.Call, r.id, r.report, err)
 }
 
 // knowsPresent reports whether this node may judge a report with no barrier.
@@ -181,7 +178,7 @@ func (r *Report) track(ctx context.Context, call Call, e *index.Entry, isFresh b
 		r.publish(j.Tracking)
 		return j.Tracking, nil
 	case isFresh:
-		return Tracking{}, d.trailIfClosed(ctx, call.Call, e.ID, r.report, err)
+		return Tracking{}, d.keepPlace(ctx, call.Call, e.ID, r.report, err)
 	}
 	return Tracking{}, err
 }
@@ -224,9 +221,11 @@ func (r *Report) judge(e *index.Entry) (judgement, error) {
 	case doubted:
 		t.Doubt = jumpDoubt
 	}
-	hasNewPass := r.IsGiven() && e.AwaitsNewPass() // The index must know which pass is in use, in case that is replaced too.
-	return judgement{t, sight, needed || hasNewPass}, nil
+	return judgement{t, sight, needed || r.showsNewPass(e)}, nil
 }
+
+// showsNewPass reports whether the index has yet to learn that the report's source needs no replaced pass.
+func (r report) showsNewPass(e *index.Entry) bool { return r.IsGiven() && e.AwaitsPassFrom(r.Source) }
 
 // log orders a report that is needed. If its copy was fresh, each further try judges it by the flight as it is then.
 func (r *Report) log(ctx context.Context, call Call, j judgement, isFresh bool) (Tracking, error) {
@@ -241,7 +240,8 @@ func (r *Report) log(ctx context.Context, call Call, j judgement, isFresh bool) 
 				return nil, refused
 			}
 		}
-		r.proveIf(last != nil && last.Outcome == index.Forbidden || d.index.NeedsProof(d.id, j.Entry), j.Entry.ID)
+		wasForbidden := last != nil && last.Outcome == index.Forbidden
+		r.proveIf(wasForbidden || r.showsNewPass(j.Entry) || d.index.NeedsProof(d.id, j.Entry), j.Entry.ID)
 		r.vouch(d.index, j.Entry, j.sight)
 		if !isFresh {
 			j.sight.RestOn(j.Entry)

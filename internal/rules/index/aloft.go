@@ -57,6 +57,7 @@ type Conduct struct {
 	beginsAloft bool
 
 	// The rest came with pool version 5.
+	// landing is the latest of any source.
 	landing landing
 	// declarations name the flight's last keptDeclarations, and from version 6 its other alarms, the latest first: see forebears.go.
 	declarations []uint64
@@ -64,7 +65,7 @@ type Conduct struct {
 	flown *sketch
 	// presumed is where a drone should have been that was declared off nominal with no place, or nil.
 	presumed *sketch
-	// replacedKeys are those of the first and the last pass to be replaced since a report was logged, or zero: see pass_replaced.go.
+	// replacedKeys are those of the first and the last replaced pass that a source may have, or zero: see pass_replaced.go.
 	replacedKeys [2]PassKey
 	// exits are the latest ways out of closures that it has been given: see way_out.go.
 	exits []exit
@@ -72,6 +73,11 @@ type Conduct struct {
 	heardFrom Device
 	// alarmCalls name the calls of its last keptAlarmCalls named alarms, the latest first: see calls.go. They came with it too.
 	alarmCalls []uint64
+
+	// The rest came with pool version 7.
+	sources sourceRecords
+	// replacedBetween are the keys of the passes between replacedKeys, the latest first.
+	replacedBetween []PassKey
 
 	sightings
 }
@@ -107,11 +113,15 @@ func (c *Conduct) fields(k *codec) {
 		number(k, &c.heardFrom)
 		list(k, &c.alarmCalls, keptAlarmCalls, func(name *uint64) { number(k, name) })
 	}
+	if k.gated >= 7 {
+		c.sources.fields(k)
+		list(k, &c.replacedBetween, maxReplacedBetween, func(key *PassKey) { k.array(key[:]) })
+	}
 }
 
 // forgetWhereabouts drops all that says where the drone was.
 func (c *Conduct) forgetWhereabouts() {
-	c.Places, c.landing, c.flown, c.presumed, c.exits = nil, landing{}, nil, nil, nil
+	c.Places, c.landing, c.flown, c.presumed, c.exits, c.sources = nil, landing{}, nil, nil, nil, nil
 }
 
 // WithoutPositions returns a copy of e that says nothing of where its drone was.
@@ -201,6 +211,13 @@ func (s *state) followLanding(r row, e *Entry, c *Sight) *Entry {
 		}
 	}
 	isDown := s.version() >= 5 && len(e.Places) == 0
+	if keepsSourceRecords(s.version()) && len(e.Places.of(c.Device)) == 0 {
+		if e.heardFrom.mayBe(c.Device) {
+			e.heardFrom = nobody
+		}
+		e.noteLosses(s.clock.Run)
+		isDown = !slices.ContainsFunc(e.Places, func(p *Place) bool { return !p.lost && p.isAloft() })
+	}
 	if isDown && e.recoversOnGround(c.Dated) && !s.hazards.hasDeclaredVolumes(e.ID) {
 		e = e.restated(&s.clock, Activated)
 	}
@@ -304,7 +321,7 @@ func (e *Entry) escalated(t *pooltime.Clock, old *Entry) *Entry {
 	}
 	if e.State == Nonconforming && run >= e.offSince+contingentAfter {
 		e = e.restated(t, Contingent)
-		e.sticks = e.declared || e.hasStrayed()
+		e.sticks = e.declared || e.hasStrayed(t.Version())
 	}
 	onlyNear := newest != nil && newest.Course == nearPlan && !e.declared
 	e.brief = e.brief && onlyNear && e.State == Nonconforming
@@ -316,21 +333,27 @@ func (e *Entry) escalated(t *pooltime.Clock, old *Entry) *Entry {
 
 // isAwaited reports whether an activated flight becomes nonconforming if its drone falls silent.
 func (e *Entry) isAwaited() bool {
-	return e.State == Activated && e.Places.Newest() != nil && !e.isSwitchedOff()
+	if e.State != Activated || e.heardFrom == nobody {
+		return false
+	}
+	return e.Places.anyAloft() && !e.isSwitchedOff()
 }
 
 // hasStrayed tells a drone that has left its plan from one that has only fallen silent, perhaps in a brief excursion.
-func (e *Entry) hasStrayed() bool {
+func (e *Entry) hasStrayed(v versions.Pool) bool {
 	newest := e.Places.Newest()
 	if newest == nil {
 		return false
+	}
+	if keepsSourceRecords(v) && e.Places.anotherStrays(newest.device) {
+		return true
 	}
 	return newest.Course == offPlan || newest.Course == nearPlan && e.heard >= e.offSince+briefly
 }
 
 // inTheAir reports whether a flight's drone has a place, or has been declared to be off nominal.
 func (e *Entry) inTheAir() bool {
-	reported := e.Places.Newest() != nil || e.Seen != nil
+	reported := e.Places.anyAloft() || e.Seen != nil
 	return e.State.Flying() && (reported || e.State != Activated)
 }
 

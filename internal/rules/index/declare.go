@@ -174,7 +174,7 @@ func (c *Recover) prepare(s *state, party string) step {
 			return s.recoverFormat3(r)
 		}
 		e, present := r.entry.restated(&s.clock, Activated), s.clock.Present()
-		if e.Places.Newest() != nil { // The operator's word is newer than the last report, but frees none of its places.
+		if e.Places.anyAloft() { // The operator's word is newer than the last report, but frees none of its places.
 			start, end := Unbroken(e.Plan, present)
 			if start > s.clock.LatestPossible()+2*ClockLead || end <= present {
 				return noSkyNow()

@@ -61,7 +61,7 @@
 // # The rest
 //
 //   - After the clearance: lifecycle.go, custody.go, giveback.go, seal.go and expiry.go.
-//   - Drones in the air: place.go, then report.go, sight.go, place_blocks.go and pass.go.
+//   - Drones in the air: place.go, then report.go, sight.go, hearing.go, source.go, place_blocks.go and pass.go.
 //   - Take-offs, and ways out of closed sky: takeoff.go, way_out.go and way_out_room.go.
 //   - Their states and hazards: aloft.go, then alarm.go, drawn.go, pads.go, declare.go, reach.go and redate.go.
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on

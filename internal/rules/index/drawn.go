@@ -82,10 +82,28 @@ func (e *Entry) hazardSpace(drawn *Entry, present int64, distrustsLate bool) (vo
 	if e.State == Activated && e.Places.hasLost() {
 		return e.Places.lostSpace()
 	}
-	radiusM, newest := float64(NonconformingRadiusM), e.Places.Newest()
+	radiusM := float64(NonconformingRadiusM)
 	if e.State == Contingent {
 		radiusM = ContingentRadiusM
 	}
+	if e.Places.Newest() != nil || e.declared || !e.Places.anyAloft() {
+		volumes = e.vouchedSpace(drawn, radiusM, present, distrustsLate)
+	}
+	for _, p := range e.Places {
+		switch {
+		case !p.followed:
+		case p.onPad && !e.declared:
+			volumes = appendUnlike(volumes, p.Space.Volumes()...)
+		default:
+			volumes = appendUnlike(volumes, p.hazard(radiusM)...)
+		}
+	}
+	return volumes
+}
+
+// vouchedSpace is hazardSpace for an off-nominal flight, without its unvouched places.
+func (e *Entry) vouchedSpace(drawn *Entry, radiusM float64, present int64, distrustsLate bool) (volumes []geo.Volume) {
+	newest := e.Places.Newest()
 	round := func(at Fix) []geo.Volume { return []geo.Volume{cylinder(at.Point(), float64(at.AltitudeM), radiusM)} }
 	var presumed []geo.Volume
 	if e.presumed != nil {

@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -48,10 +49,19 @@ func (e *Entry) mayBeCut(left Places, dated int64) bool {
 	return len(left) == 0 && e.State == Activated && surelyAfter(dated, max(e.changedAt, e.declaredAt))
 }
 
+// against returns the places that keep a source from giving back, which are its own. Another source's place is unbooked
+// when its volumes go, and so blocks by itself.
+func (ps Places) against(v versions.Pool, d Device) Places {
+	if !keepsSourceRecords(v) {
+		return ps
+	}
+	return ps.of(d)
+}
+
 // mayGiveBack spends one of the provider's writes if it says yes. e has the places that the report leaves.
 func (c *Sight) mayGiveBack(s *state, party string, e *Entry) bool {
 	switch {
-	case party != e.Owner, c.Course != inPlan, !e.mayBeCut(e.Places, c.Dated):
+	case party != e.Owner, c.Course != inPlan, !e.mayBeCut(e.Places.against(s.version(), c.Device), c.Dated):
 		return false
 	case e.CustodySince != c.CustodySince: // The cuts might send custody backwards.
 		return false
@@ -62,6 +72,7 @@ func (c *Sight) mayGiveBack(s *state, party string, e *Entry) bool {
 // giveBack gives e a shortened plan, if there is one, and a new token.
 func (c *Sight) giveBack(s *state, e *Entry, sh *shape) {
 	if sh != nil {
+		e.Places = e.Places.rebooked(e.Plan, sh.Plan, s.clock.Present())
 		e.Plan, e.weight, e.Token, e.GivenBack = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq), true
 	}
 }

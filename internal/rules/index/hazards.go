@@ -83,7 +83,7 @@ func (h *hazards) hasDeclaredVolumes(flight ID) bool {
 // say where a drone with no place is, so it gets one only if it has one already, or once it is contingent.
 func (h *hazards) needsDrawing(old, e *Entry, why cause) bool {
 	switch {
-	case e.Places.Newest() != nil, why == byWord:
+	case e.Places.anyAloft(), why == byWord:
 		return true
 	case !e.declared:
 		return false

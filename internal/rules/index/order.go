@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/pooltime"
 )
@@ -24,7 +25,7 @@ const (
 	flownVolumes, flownVertices = 128, 2048
 )
 
-// landing is a flight's latest logged report from the ground. dated is zero if there has been none.
+// landing is a source's latest logged report from the ground. dated is zero if there has been none.
 type landing struct {
 	word
 	// isLast says that a node has heard no report after it, under pool version 5: see last_word.go.
@@ -48,31 +49,27 @@ func (l landing) follows(c *Sight) bool {
 	return c.Course != noCourse && aloft.freedBy(l.word)
 }
 
-// datedFor returns the landing's date if it is one source's, and otherwise zero.
-func (l landing) datedFor(d Device) int64 {
-	if !l.device.mayBe(d) {
-		return 0
-	}
-	return l.dated
-}
-
 // landsBy reports whether a report from the ground is later than its source's landing, and is no jump.
 func (e *Entry) landsBy(c *Sight) bool {
-	landed := e.landing.datedFor(c.Device)
+	landed := e.landingOf(c.Device).dated
 	isLater := c.Dated > landed || c.Parked && c.Dated == landed
 	return isLater && !c.jumpsFrom(e.Places)
 }
 
 // needsLanding reports whether a report from the ground must be logged for its date alone. That is
 // the first since the drone was in the air, and then one in each parkedStand, since a whole hop may be reported late.
-func (e *Entry) needsLanding(c *Sight) bool {
+func (e *Entry) needsLanding(v versions.Pool, c *Sight) bool {
 	if !e.landsBy(c) {
 		return false
 	}
-	if newest := e.Places.of(c.Device).Newest(); newest != nil && newest.Dated >= e.landing.datedFor(c.Device) {
+	if newest := e.Places.of(c.Device).Newest(); newest != nil && newest.Dated >= e.landingOf(c.Device).dated {
 		return c.Dated > newest.Dated
 	}
-	return c.Dated > e.landing.dated+parkedStand
+	if !keepsSourceRecords(v) {
+		return c.Dated > e.landing.dated+parkedStand
+	}
+	own := e.landingOf(c.Device)
+	return c.Dated > own.dated+parkedStand || c.Parked && !own.parked
 }
 
 // noteLanding is for a report from the ground, before it frees any place. A clock that is an hour fast would
@@ -83,8 +80,13 @@ func (e *Entry) needsLanding(c *Sight) bool {
 func (e *Entry) noteLanding(t *pooltime.Clock, c *Sight) {
 	if e.landsBy(c) {
 		landed := c.word()
-		landed.dated = max(e.landing.datedFor(c.Device), min(c.Dated, t.SoonestPossible()+ReportLead))
+		landed.dated = max(e.landingOf(c.Device).dated, min(c.Dated, t.SoonestPossible()+ReportLead))
 		e.landing, e.Places = landing{word: landed}, e.Places.cutShort(c.Device, t.Run)
+		if keepsSourceRecords(t.Version()) {
+			record, _ := e.sources.of(c.Device)
+			record.landing = e.landing
+			e.keepRecord(record)
+		}
 	}
 	if c.IsLast && c.Dated >= e.landing.dated && !knowsSources(t.Version()) {
 		e.landing.isLast = e.landing.dated != 0

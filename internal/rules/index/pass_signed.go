@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -123,15 +124,15 @@ func (x *Index) Attest(e *Entry, c *Sight, r Report, g *Signatures) {
 	if c.needsFineFix(e) {
 		g.put(c, r, true)
 	}
-	if c.isRough() {
-		c.Blur.AcrossM = c.Signed.AccuracyM
-	}
 	if !c.mayRestOnStanding(e) {
 		c.Stands = 0
 	}
 	if !c.courseFits(e, x.state.Load().places.shownLatest.Load()+ClockLead+ReportLead) {
 		c.Course, c.Volumes, c.OnPad, c.Through, c.Until, c.Stands = offPlan, nil, false, c.Dated, 0, 0
 		g.put(c, r, true)
+	}
+	if c.needsFringe(x.PoolVersion(), e.Plan) {
+		c.Blur.AcrossM = c.Signed.AccuracyM
 	}
 }
 
@@ -142,7 +143,7 @@ func (c *Sight) checkJudgement(s *state, e *Entry) *Verdict {
 		return nil
 	case c.IsLast, len(c.Cuts) > 0:
 		return because(Invalid, "a signed report gives nothing back")
-	case c.isRough() && c.Blur.AcrossM < c.Signed.AccuracyM:
+	case c.Blur.AcrossM < c.Signed.AccuracyM && c.needsFringe(s.version(), e.Plan):
 		return because(Invalid, "the place does not hold the report's error")
 	case c.Course == inPlan && c.Dated < s.clock.SoonestPossible()-oldestSigned:
 		return because(Invalid, "time: is too old")
@@ -152,8 +153,23 @@ func (c *Sight) checkJudgement(s *state, e *Entry) *Verdict {
 	return nil
 }
 
-// isRough reports whether a report from the air has a fringe. A Fix cannot show that a volume holds all its error, so it always has.
+// isRough reports whether a report from the air has more than the error of any fix.
 func (c *Sight) isRough() bool { return c.Course != noCourse && c.Signed.AccuracyM > nearErrorM }
+
+// needsFringe reports whether a report is rough, and its signed Fix does not show that its volume holds all the error.
+func (c *Sight) needsFringe(v versions.Pool, p *geo.Plan) bool {
+	switch {
+	case !c.isRough():
+		return false
+	case v < 7, c.Course != inPlan, !c.Signed.Fine:
+		return true
+	case len(c.Volumes) == 0, c.Volumes[0] < 0, c.Volumes[0] >= p.Len():
+		return true
+	case !mayCopy(p, c.Volumes) && c.Signed.AccuracyM > NonconformingRadiusM-heldAcrossM: // Its place is a cylinder, which is too small.
+		return true
+	}
+	return Report{Point: c.Point(), blur: Blur{AcrossM: c.Signed.AccuracyM + fineErrorM}}.spillsAcross(p, c.Volumes[0])
+}
 
 // needsFineFix reports whether a place is drawn round the Fix, or the report may lift an alarm or free sky outside the plan.
 func (c *Sight) needsFineFix(e *Entry) bool {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/pooltime"
 )
@@ -136,6 +137,11 @@ type Place struct {
 	// The rest came with pool version 6: see source.go.
 	device Device
 	lost   bool
+
+	// The rest came with pool version 7. unnamed says that its report named no source: see source_unnamed.go.
+	unnamed bool
+	// followed says that it is unvouched, and yet counts for its flight's silence and hazard.
+	followed bool
 }
 
 func (p *Place) fields(k *codec) {
@@ -163,6 +169,10 @@ func (p *Place) fields(k *codec) {
 	if k.gated >= 6 {
 		number(k, &p.device)
 		k.flag(&p.lost)
+	}
+	if k.gated >= 7 {
+		k.flag(&p.unnamed)
+		k.flag(&p.followed)
 	}
 	k.digested(&p.Space, &p.digest)
 }
@@ -266,7 +276,11 @@ func (p *Place) doubtedBefore(dated int64) bool { return p.doubted && p.Through 
 type Places []*Place
 
 func (ps *Places) fields(k *codec) {
-	list(k, (*[]*Place)(ps), MaxHazardVolumes, func(p **Place) {
+	most := MaxHazardVolumes
+	if k.gated >= 7 {
+		most = maxPlaces + maxOthers + allUnvouched
+	}
+	list(k, (*[]*Place)(ps), most, func(p **Place) {
 		if k.reading {
 			*p = new(Place)
 		}
@@ -374,6 +388,11 @@ func (ps Places) Newest() (newest *Place) {
 	return newest
 }
 
+// anyAloft reports whether a report from the air, vouched for or not, has left a place.
+func (ps Places) anyAloft() bool { return slices.ContainsFunc(ps, (*Place).isAloft) }
+
+func (p *Place) isAloft() bool { return p.Course != noCourse || p.followed }
+
 // Believed returns the newest place that is not doubted, or nil.
 func (ps Places) Believed() *Place {
 	return ps.without(func(p *Place) bool { return p.doubted }).Newest()
@@ -386,18 +405,22 @@ func (ps Places) BookedAt(when int64) bool {
 
 // with adds a place. If its source has no room, those go that a logged report would have freed, had it come after them.
 // Failing that, the first doubted place goes that is dated before the new one. If there is none, it returns nil.
-func (ps Places) with(added *Place) Places {
-	all := append(slices.Clip(ps), added).makingRoomFor(added.device)
+func (ps Places) with(v versions.Pool, added *Place) Places {
+	all := append(slices.Clip(ps), added).makingRoomFor(v, added.device)
 	if len(all.of(added.device)) <= maxPlaces {
 		return all
 	}
-	kept := all.without(func(p *Place) bool {
-		return p != added && slices.ContainsFunc(all, func(other *Place) bool {
-			return other.Course != noCourse && p.freedBy(word{Fix: other.Fix, dated: other.Dated, device: other.device})
+	var kept Places
+	for _, byDateAlone := range []bool{false, true} {
+		kept = all.without(func(p *Place) bool {
+			return p != added && slices.ContainsFunc(all, func(other *Place) bool {
+				isOutdated := other.Course != noCourse && p.freedBy(word{Fix: other.Fix, dated: other.Dated, device: other.device})
+				return isOutdated && (byDateAlone || !p.mayBeAheadOf(other))
+			})
 		})
-	})
-	if len(kept.of(added.device)) <= maxPlaces {
-		return kept
+		if len(kept.of(added.device)) <= maxPlaces {
+			return kept
+		}
 	}
 	first := slices.IndexFunc(kept, func(p *Place) bool { return p.device.mayBe(added.device) && p.doubtedBefore(added.Dated) })
 	if first < 0 {

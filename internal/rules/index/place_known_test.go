@@ -3,8 +3,6 @@ package index
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/airpact/airpact/internal/base/known"
 )
 
@@ -17,16 +15,13 @@ func TestKnownIssueAFalseReportFreesATruePlace(t *testing.T) {
 	known.Issue(t, p.refusesAt(1800, 1000), "a rival is cleared onto a drone whose one wrong fix it could have flown to")
 }
 
-// The drone flies east. One device's clock is right, and the other's is 40 s slow.
+// The drone flies east. Both devices say that they are source 1, and one's clock is 30 s slow.
 func TestKnownIssueAReportFromAnEarlierPlaceFreesWhatASlowerClockReported(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, hour)))
 	p.tick(minute)
-	heldUp := p.Present() - t0
-	p.tick(20 * second)
-	p.report(f, 1800, 50, p.Present()-t0-40*second, false)
-	require.True(t, p.refusesAt(1800, 1000))
-	p.tick(second)
-	p.report(f, 1000, 50, heldUp, false)
+	p.tell(f, 1800, Report{Source: 1, Time: t0 + 30*second})
+	p.tick(minute + second)
+	p.tell(f, 1000, Report{Source: 1, Time: t0 + 40*second})
 	known.Issue(t, p.refusesAt(1800, 1000), "a rival is cleared onto a drone a second after its true report")
 }

@@ -27,6 +27,7 @@ func (s *state) redate(now int64) {
 		e := *r.entry
 		e.Places = e.Places.redated(&s.clock, now)
 		e.landing.dated = min(e.landing.dated, now)
+		e.sources = e.sources.edited(func(r *sourceRecord) { r.landing.dated = min(r.landing.dated, now) })
 		e.StateSince, e.declaredAt, e.changedAt = min(e.StateSince, now), min(e.declaredAt, now), min(e.changedAt, now)
 		s.follow(r, &e, nil, byIndex)
 	}
@@ -40,6 +41,9 @@ func (e *Entry) isDatedAfter(now int64) bool {
 		return false
 	case e.Source == FromStandard:
 		return e.State != Activated && e.StateSince > now
+	}
+	if slices.ContainsFunc(e.sources, func(r sourceRecord) bool { return r.landing.dated-ReportLead > now }) {
+		return true
 	}
 	return max(e.StateSince, e.declaredAt, e.changedAt, e.landing.dated-ReportLead) > now
 }

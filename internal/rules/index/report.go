@@ -77,9 +77,9 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 	if c.Parked && e.landsBy(c) {
 		left = left.cutShort(c.Device, x.RunTime())
 	}
-	left = left.without(func(p *Place) bool { return p.freedBy(c.word()) })
+	left = left.without(func(p *Place) bool { return c.frees(p, s.shownPresent.Load()) })
 	if own != 0 {
-		c.judgeInPlan(e, r, left, when, s.places.shownTimes.Load().come)
+		c.judgeInPlan(e, r, left.against(s.version(), c.Device), when, s.places.shownTimes.Load().come)
 	}
 	if !r.OnGround && r.blur != (Blur{}) {
 		c.judgeBlur(e.Plan, r)
@@ -91,7 +91,7 @@ func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
 		return c, true
 	case r.OnGround:
 		return c, len(left) < len(e.Places) || x.isNewsFromGround(e, c)
-	case e.landing.follows(c):
+	case e.hasLandedSince(c):
 		return c, false
 	}
 	c.Stands = x.standing(e, left.of(c.Device), r, c)
@@ -109,7 +109,7 @@ func (x *Index) isNewsFromGround(e *Entry, c *Sight) bool {
 		return false
 	}
 	recovers := len(e.Places) == 0 && e.recoversOnGround(c.Dated) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared)
-	return recovers || e.needsLanding(c)
+	return recovers || e.needsLanding(x.PoolVersion(), c)
 }
 
 // Doubt reports whether a report, as Judge has rounded it, is a jump, and whether it is refused for that.
@@ -147,6 +147,7 @@ func comesNear(p *geo.Plan, r Report, when int64) bool {
 
 // judgeInPlan chooses the place of a report from inside the plan. That is the volume which holds it and
 // ends last, and those near by that have begun by now and end no sooner. Any that ends sooner is behind the drone.
+// left are the places that stand against giving back.
 func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
 	plan, stand := e.Plan, longestStand
 	if r.GivesBack {
@@ -206,7 +207,7 @@ func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
 		return 0
 	case c.Course.Astray():
 		return 0
-	case newest.Dated < e.landing.datedFor(c.Device): // The drone has taken off again.
+	case newest.Dated < e.landingOf(c.Device).dated: // The drone has taken off again.
 		return 0
 	case e.Places.anotherStrays(c.Device):
 	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownSoonest.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):

@@ -1,7 +1,5 @@
 package index
 
-import "cmp"
-
 // A flight's pass and end secret work at providers that cannot ask its owner, so only the index can
 // take them back. Both are made with the flight's seal, which means nothing here. A command that
 // publishes the hash of either names the seal, so that it cannot bring back one that was withdrawn.
@@ -58,7 +56,7 @@ func (c *Reseal) prepare(_ *state, party string) step {
 			}
 			e.Seal, e.EndHash = f.Seal, f.EndHash
 			if e.State.Flying() && s.version() >= 5 {
-				e.replacedKeys = [2]PassKey{cmp.Or(e.replacedKeys[0], e.PassKey), e.PassKey} // The drone may have only just been given the last.
+				e.retirePass(s.version())
 			}
 			if e.State.Flying() {
 				e.PassHash, e.PassKey = f.PassHash, f.PassKey

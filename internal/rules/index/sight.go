@@ -8,7 +8,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/pooltime"
 )
 
-// This file applies a logged report. Index.Judge builds one from the exact position, which the index never sees.
+// This file has the command that logs a report, and makes its place. Index.Judge builds one from the exact position, which
+// the index never sees, and hearing.go applies it.
 
 const (
 	// ReportLead is how far ahead of the true time a report may be dated.
@@ -129,51 +130,11 @@ func (c *Sight) prepare(s *state, party string) step {
 	case c.Through < c.Dated || c.Through > c.Dated+longestStand:
 		return answer(because(Invalid, "a place cannot stand for so long"))
 	}
-	ahead, proved := s.get(c.ID), c.provedKey(party)
+	proved := c.provedKey(party)
 	if c.Signed != nil && proved == (PassKey{}) {
 		return answer(because(Forbidden, "the signature is not this report's"))
 	}
-	space, shortened := byPlan(ahead, c.space), byPlan(ahead, func(p *geo.Plan) *shape { return shorten(p, c.Cuts) })
-	ofFlight := on(c.ID, func(s *state, r row) *Verdict {
-		if r.entry.HasReplaced(proved) {
-			return c.addUnvouched(s, party, r, space(r.entry))
-		}
-		if v := c.admit(s, party, proved, r.entry); v != nil {
-			return v
-		}
-		if r.entry.landing.follows(c) {
-			return &Verdict{Outcome: Done}
-		}
-		e := c.freeing(s, r.entry)
-		e.replacedKeys = [2]PassKey{}
-		switch {
-		case c.Course == noCourse:
-			return &Verdict{Outcome: Done, Entry: s.followLanding(r, e, c)}
-		case c.isStoodFor(s, e):
-			return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byIndex)}
-		case space(r.entry) == nil, c.isInReplacedPlan() && s.version() < 5:
-			return misfit()
-		}
-		var sh *shape
-		if len(c.Cuts) > 0 && c.mayGiveBack(s, party, e) {
-			sh = shortened(r.entry)
-			c.giveBack(s, e, sh)
-		}
-		isNews := e.isNews(s.version(), c, s.clock.Run)
-		if v := c.addPlace(s, r.entry, e, space(r.entry)); v != nil {
-			return v
-		}
-		if !isNews {
-			return &Verdict{Outcome: Done, Entry: s.follow(r, e, sh, byIndex)}
-		}
-		return &Verdict{Outcome: Done, Entry: s.followReport(r, e, sh, c)}
-	})
-	return func(s *state) *Verdict {
-		if e := s.trailOf(c.ID); e != nil && e.Token == c.Token {
-			return c.followTrail(s, party, proved, e)
-		}
-		return ofFlight(s)
-	}
+	return c.newHearing(s, party, proved).apply
 }
 
 func misfit() *Verdict { return because(Invalid, "the place does not fit the plan") }
@@ -187,7 +148,7 @@ func (c *Sight) freeing(s *state, old *Entry) *Entry {
 	if c.Course == noCourse && s.version() >= 5 {
 		e.noteLanding(&s.clock, c)
 	}
-	e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.word()) })
+	e.Places = e.Places.without(func(p *Place) bool { return c.frees(p, s.clock.Present()) })
 	return &e
 }
 
@@ -209,7 +170,7 @@ func (c *Sight) addPlace(s *state, old, e *Entry, space *Place) *Verdict {
 	if followsFastStrays(s.version()) {
 		added.doubted = added.doubted && c.breaksTrack(old.Places)
 	}
-	if e.Places = e.Places.with(added); e.Places == nil {
+	if e.Places = e.Places.with(s.version(), added); e.Places == nil {
 		return because(OverQuota, "the source has %d places from reports with about this time: date each report as it is made", maxPlaces)
 	}
 	return nil
@@ -219,24 +180,6 @@ func (c *Sight) isInReplacedPlan() bool { return c.Course == inPlan && len(c.Vol
 
 // latestDate is the latest that a true report can have, by the pool's clocks.
 func latestDate(t *pooltime.Clock) int64 { return t.LatestPossible() + ClockLead + ReportLead }
-
-func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict {
-	v := e.checkFlying()
-	if proved == (PassKey{}) || proved != e.PassKey {
-		v = e.checkWatcher(party)
-	}
-	// An owner passes on reports with a replaced pass. One that comes just after the new pass's first must not count as the owner's own.
-	if isWrong := v == nil && proved != (PassKey{}) && proved != e.PassKey; isWrong && e.PassKey != (PassKey{}) && s.version() >= 5 {
-		v = because(Forbidden, "the pass has been replaced")
-	}
-	if v == nil && proved == (PassKey{}) && e.needsProof(s.version(), party) {
-		v = because(Forbidden, "a custodian's report needs the flight's pass")
-	}
-	if v != nil {
-		return v
-	}
-	return c.checkTruth(s, party, e)
-}
 
 // checkTruth refuses a report that cannot be true, or was judged by what is no longer so.
 func (c *Sight) checkTruth(s *state, party string, e *Entry) *Verdict {
@@ -340,6 +283,7 @@ func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
 	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
 	p.seq, p.lapses, p.paced = s.seq, s.clock.Run+placeLife, s.version() >= 5
 	p.device, p.doubted, p.fringed = c.Device, c.jumpsFrom(e.Places), c.Blur != Blur{}
+	p.unnamed = keepsSourceRecords(s.version()) && c.Device == unnamedDevice
 	if p.doubted || len(e.Places.of(c.Device)) >= roomyPlaces {
 		p.Through = p.Dated
 	}

@@ -15,10 +15,10 @@ import (
 // never free, outdate or contradict each other. The flight's state follows the sources that are still heard. One that
 // falls silent while another reports is lost, and its places are published as a hazard until they lapse.
 
-// maxOthers is how many places a flight keeps beside those of the source that reports. With maxUnvouched, all fit in MaxHazardVolumes.
-const maxOthers = 6
+// maxOthers is how many vouched places a flight keeps beside those of the source that reports.
+const maxOthers = 3 * maxPlaces
 
-// Device is one more than the number of a report's source, or one of two constants.
+// Device is one more than the number of a report's source, or one of these constants.
 type Device int32
 
 const (
@@ -26,6 +26,8 @@ const (
 	anyDevice Device = 0
 	// folded is that of a place which holds those of several sources. No report frees it.
 	folded Device = -1
+	// nobody is a flight's heardFrom once the source that was heard last has landed. Each other source's silence is then its own.
+	nobody Device = -2
 )
 
 // knowsSources reports whether reports have sources and can say parked. Delete it once the oldest live version is 6.
@@ -51,7 +53,7 @@ func (ps Places) of(d Device) Places {
 // losesAt returns the run time at which a place's source is lost, or geo.Forever.
 // The silence of the source that was heard last is the whole flight's: see state.escalated.
 func (e *Entry) losesAt(p *Place) int64 {
-	if p.lost || p.Course == noCourse || p.device.mayBe(e.heardFrom) {
+	if p.lost || !p.isAloft() || p.device.mayBe(e.heardFrom) {
 		return geo.Forever
 	}
 	return e.Places.of(p.device).lapse() - placeLife + LinkLife
@@ -92,12 +94,18 @@ func (ps Places) lostSpace() (volumes []geo.Volume) {
 	return volumes
 }
 
-// makingRoomFor folds the places of the other sources until at most maxOthers are left, so that no new source is refused.
-// Each time it takes the two that fit in the smallest circle. It returns nil if no volume can be so large.
-func (ps Places) makingRoomFor(d Device) Places {
-	others := ps.without(func(p *Place) bool { return p.device.mayBe(d) })
-	if len(others) <= maxOthers {
+// makingRoomFor folds the places of the other sources until few enough are left, so that no new source is refused. Each time
+// it takes the two that fit in the smallest circle, and lost ones if it can. It returns nil if no volume can be so large.
+func (ps Places) makingRoomFor(v versions.Pool, d Device) Places {
+	others, most := ps.without(func(p *Place) bool { return p.device.mayBe(d) }), maxOthers6
+	if keepsSourceRecords(v) {
+		others, most = others.without(func(p *Place) bool { return p.unvouched }), maxOthers
+	}
+	if len(others) <= most {
 		return ps
+	}
+	if lost := others.without(func(p *Place) bool { return !p.lost }); len(lost) >= 2 && keepsSourceRecords(v) {
+		others = lost
 	}
 	var keeps, joins *Place
 	var least geo.Volume
@@ -120,7 +128,7 @@ func (ps Places) makingRoomFor(d Device) Places {
 	fold.Dated, fold.seq, fold.lapses = min(keeps.Dated, joins.Dated), min(keeps.seq, joins.seq), max(keeps.lapses, joins.lapses)
 	fold.Through = fold.Dated
 	rest := ps.without(func(p *Place) bool { return p == keeps || p == joins })
-	return slices.Concat(Places{fold}, rest).makingRoomFor(d)
+	return slices.Concat(Places{fold}, rest).makingRoomFor(v, d)
 }
 
 // circle returns a volume round a place's centre that holds its hazard and its space. A remote place may be anywhere

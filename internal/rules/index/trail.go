@@ -12,11 +12,12 @@ import (
 //
 // So an activated flight that is cancelled or expires leaves a trail: an entry under the flight's id, which no read shows and which
 // blocks nobody. The trail takes the drone's reports, each of which is off the plan. Their places are kept by the flight's
-// drawn hazard. A trail goes when the flight is ended, or at the run time in its Expires.
+// drawn hazard. A trail goes when the flight is ended, or at the run time in its Expires. Its offSince is the run time
+// at which the flight's plan ends, since the drone may wait at a stop until then.
 
 const (
-	// trailLife is the longest that reports can keep a trail, since no quota counts it.
-	trailLife = hour
+	// No quota counts a trail. So it waits for the end of its plan for at most trailWait, and reports can then keep it for at most trailLife.
+	trailWait, trailLife = 24 * hour, hour
 	// trailMarks is the most volumes that stand for a route in its trail.
 	trailMarks = 16
 )
@@ -30,15 +31,22 @@ func (s *state) leaveTrail(flight *Entry) {
 	if outline == nil {
 		return
 	}
-	s.setTrail(flight.ID, &Entry{
+	e := &Entry{
 		ID: flight.ID, Flight: flight.ID, Kind: trail, State: max(flight.State, Nonconforming), Owner: flight.Owner, Custodian: flight.Owner,
-		Token: newToken(flight.Token, s.seq), Plan: outline.Plan, weight: weigh(outline.Plan), Expires: s.clock.Run + placeLife,
+		Token: newToken(flight.Token, s.seq), Plan: outline.Plan, weight: weigh(outline.Plan),
 		PassHash: flight.PassHash, PassKey: flight.PassKey, EndHash: flight.EndHash, Seal: flight.Seal,
 		Conduct: Conduct{
 			offSince: s.clock.Run, sticks: true, landing: flight.landing,
 			declared: flight.declared, declaredAt: flight.declaredAt, declaredUntil: flight.declaredUntil, presumed: flight.presumed,
 		},
-	})
+	}
+	if keepsSourceRecords(s.version()) {
+		_, end := flight.Plan.Span()
+		e.offSince += min(max(0, end-s.clock.SoonestPossible()), trailWait)
+		e.sources, e.replacedKeys, e.replacedBetween = flight.sources, flight.replacedKeys, flight.replacedBetween
+	}
+	e.Expires = e.offSince + placeLife
+	s.setTrail(flight.ID, e)
 }
 
 // padsAndMarks returns a trail's plan: the flight's pads, with marks along its route between them. They hold no time that a report can have.
@@ -172,34 +180,24 @@ func (s *state) endTrail(party string, c *Close) {
 // revokeTrail takes back the pass and the end secret of one of party's trails.
 func (s *state) revokeTrail(party string, flight ID) {
 	if e := s.trailOf(flight); e != nil && e.Owner == party {
+		if keepsSourceRecords(s.version()) {
+			e.retirePass(s.version())
+		}
 		e.PassHash, e.PassKey, e.EndHash, e.Seal = PassHash{}, PassKey{}, [32]byte{}, 0
 		s.setTrail(flight, e)
 	}
 }
 
-// followTrail applies a report that was judged by a trail.
-func (c *Sight) followTrail(s *state, party string, proved PassKey, old *Entry) *Verdict {
-	allowed := party == old.Owner
-	if proved != (PassKey{}) {
-		allowed = proved == old.PassKey
-	}
-	if !allowed {
-		return because(Forbidden, "only a cancelled flight's owner, or the bearer of its pass, may report on it")
-	}
-	if v := c.checkTruth(s, party, old); v != nil {
-		return v
-	}
-	if old.landing.follows(c) {
-		return &Verdict{Outcome: Done}
-	}
-	e := c.freeing(s, old)
-	if c.Course == noCourse {
+// followTrail is follow for a trail that has heard a report.
+func (s *state) followTrail(old *Entry, next heard, c *Sight) {
+	e := next.Entry
+	switch next.effect {
+	case noEffect:
+		return
+	case grounded:
 		e.dropFalseJumps(old, c)
-	} else if !c.isStoodFor(s, e) {
-		if v := c.addPlace(s, old, e, c.space(e.Plan)); v != nil {
-			return v
-		}
-		e.Expires = min(s.clock.Run+placeLife, e.offSince+trailLife)
+	case older, newest:
+		e.Expires = max(e.Expires, min(s.clock.Run+placeLife, e.offSince+trailLife))
 	}
 	if len(e.Places) > 0 {
 		s.drawHazard(e, false)
@@ -209,5 +207,4 @@ func (c *Sight) followTrail(s *state, party string, proved PassKey, old *Entry) 
 	s.givePlacesToHazard(e)
 	s.setEndHash(e.ID, e.EndHash, e.Seal)
 	s.setTrail(e.ID, e)
-	return &Verdict{Outcome: Done}
 }

@@ -76,8 +76,9 @@ func TestATrailLapsesInSilenceAndNoReportsKeepItForEver(t *testing.T) {
 	for every, lasts := range map[int64]int64{placeLife + minute: placeLife, 7 * minute: trailLife} {
 		p := newPool(t)
 		f := p.cancelledUnheard(nil)
+		_, planEnds := f.Plan.Span()
 		for now := every; now < lasts+every; now += every {
-			p.tick(now)
+			p.tick(planEnds - t0 + now)
 			if require.Equal(t, now < lasts, p.Trail(f.ID) != nil); now < lasts {
 				p.must(Done, "a", p.trailTo(f, 1500, false))
 			}

@@ -63,6 +63,8 @@ type Verdict struct {
 	// WindowFull says that no delay in the window was clear. The lists then
 	// describe the plan as asked.
 	WindowFull bool
+	// HoldsPlace says that a place stands for a Sight from the air, even if its pass is refused.
+	HoldsPlace bool
 	// Delay is the delay at which the lists were taken.
 	Delay int64
 	// Alternative is the plan that they are about, as in Commit.Offered.

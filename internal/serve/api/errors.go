@@ -107,6 +107,9 @@ func (c *Call) fail(err error) {
 	if problem.PassesLeft > 0 {
 		c.out = fmt.Appendf(c.out, `,"passes_left":%d`, problem.PassesLeft)
 	}
+	if problem.PlaceHeld {
+		c.out = append(c.out, `,"place_held":true`...)
+	}
 	c.out = append(c.out, '}')
 	if problem.Status == http.StatusConflict {
 		c.out = append(c.out, ',')

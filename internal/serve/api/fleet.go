@@ -178,7 +178,9 @@ func (b *bulk) set(ctx context.Context, i int, tracking reports.Tracking, err er
 	if problem == errInternal {
 		b.call.server.config.Logger.Error("a report failed", "error", err)
 	}
-	b.results[i] = client.ReportResult{Status: problem.Status, Error: &client.Problem{Code: problem.Code, Message: problem.Message, Field: problem.Field}}
+	b.results[i] = client.ReportResult{Status: problem.Status, Error: &client.Problem{
+		Code: problem.Code, Message: problem.Message, Field: problem.Field, PlaceHeld: problem.PlaceHeld,
+	}}
 }
 
 // takeOneOfMany runs beside others of the same call, so it only reads c.

@@ -10,6 +10,8 @@ export class ApiError extends AirpactError {
   readonly code: string;
   /** The input at fault, as in "volumes[3].polygon". */
   readonly field: string | undefined;
+  /** A refused position report keeps others out of the drone's place all the same. */
+  readonly placeHeld: boolean;
 
   constructor(
     readonly status: number,
@@ -20,6 +22,7 @@ export class ApiError extends AirpactError {
     super(`${problem.message} (${status} ${problem.code})`);
     this.code = problem.code;
     this.field = problem.field;
+    this.placeHeld = problem.place_held ?? false;
   }
 }
 

@@ -812,6 +812,8 @@ export interface components {
             field?: string;
             /** @description With `passes_pending`: it falls while this node replaces passes. */
             passes_left?: number;
+            /** @description With a position report's 401 or 410: the report keeps others out of the drone's place all the same. */
+            place_held?: boolean;
         };
         /** Reservations */
         Reservations: components["schemas"]["Reservation"][];

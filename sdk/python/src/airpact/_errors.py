@@ -16,6 +16,8 @@ class ApiError(AirpactError):
         self.code = problem.code
         self.field = problem.field
         """The input at fault, as in "volumes[3].polygon"."""
+        self.place_held = bool(problem.place_held)
+        """A refused position report keeps others out of the drone's place all the same."""
         self.request_id = request_id
         """Lets the provider find the request in its log."""
 
