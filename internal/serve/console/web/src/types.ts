@@ -88,6 +88,8 @@ export interface Obstacles {
   clear_higher_m?: number;
   clear_lower_m?: number;
   detour?: Detour;
+  /** Those that a plan which is allowed would keep. */
+  flags?: unknown[];
   next?: string;
 }
 

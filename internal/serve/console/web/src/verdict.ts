@@ -219,7 +219,8 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
   if (isClear(found)) {
     const doubts = [overdue && "Checking again…", notice && "Look again", mayOverlap && "Allowed", plan.lacks && "Clear aloft only", plan.endsUnknown && "Clear for these volumes"];
     const title = doubts.find(Boolean) || "Clear";
-    return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), ...rest);
+    const wayRound = (found.flags?.length ?? 0) > 0 && plan.request.route !== undefined && offerDetour(undefined);
+    return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), wayRound, ...rest);
   }
   const delay = flying ? undefined : found.earliest_delay_s;
   verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
