@@ -376,9 +376,11 @@ class Problem(BaseModel):
     field: str | None = None
     passes_left: int | None = None
     """With `passes_pending`: it falls while this node replaces passes."""
+
     place_held: bool | None = None
-    """With a position report's 401 or 410: the report keeps others out of the drone's place all the
-    same."""
+    """With a position report's 401 or 410: the report keeps others out of the drone's place all
+    the same.
+    """
 
 
 class Meeting(BaseModel):
