@@ -15,6 +15,8 @@ type Bucket interface {
 	// Put stores an object for good, in place of any with its name. If content fails, it stores nothing.
 	Put(ctx context.Context, name string, content io.Reader) error
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// Has needs only the right to list.
+	Has(ctx context.Context, name string) (bool, error)
 	// List returns the objects at any depth under a folder, which need not exist.
 	List(ctx context.Context, folder string) ([]Object, error)
 	// Delete ignores objects that are gone already.

@@ -34,6 +34,11 @@ func (f folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(f.path(name))
 }
 
+func (f folder) Has(_ context.Context, name string) (bool, error) {
+	_, err := os.Stat(f.path(name))
+	return err == nil, unlessGone(err)
+}
+
 func (f folder) List(_ context.Context, under string) (objects []Object, _ error) {
 	if _, err := os.Stat(string(f)); err != nil {
 		return nil, err

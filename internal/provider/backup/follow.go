@@ -32,7 +32,7 @@ var ErrOtherBook = errors.New("the book has been restored or cut short")
 // Follower gives one book's backups, one after another. One goroutine uses it.
 type Follower struct {
 	// Book is the same at all of the book's nodes. It changes whenever the book may have
-	// lost records: when it is founded again, restored or cut short.
+	// lost records: when it is founded again, restored, cut short or found to have gone back.
 	Book string
 
 	keeper *Keeper
@@ -85,7 +85,7 @@ func (f *Follower) notePool(isAway bool) *Listing {
 
 // Follow returns a Follower, which the caller closes, or ErrClosed.
 func (k *Keeper) Follow(ctx context.Context) (*Follower, error) {
-	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: nameKey, Value: []byte(`"` + rand.Text() + `"`), IfAbsent: true}}}); err != nil {
+	if err := k.name(ctx); err != nil {
 		return nil, err
 	}
 	name, err := k.bookName()
@@ -93,6 +93,40 @@ func (k *Keeper) Follow(ctx context.Context) (*Follower, error) {
 		return nil, err
 	}
 	return &Follower{Book: name, keeper: k, tail: k.book.Tail(), extras: noExtras}, nil
+}
+
+func newName() book.Put { return book.Put{Key: nameKey, Value: []byte(`"` + rand.Text() + `"`)} }
+
+// name gives the book a name, unless it has one.
+func (k *Keeper) name(ctx context.Context) error {
+	first := newName()
+	first.IfAbsent = true
+	return k.book.Do(ctx, book.Txn{Puts: []book.Put{first}})
+}
+
+// RenameIfBehind is given a Position that some node had shipped under this Book before the call. A book whose log is shorter than
+// that has gone back, as when its disks were put back from a snapshot. It then gets a new name, which ends every node's series.
+// It may be called beside Next.
+func (f *Follower) RenameIfBehind(ctx context.Context, shipped uint64) (renamed bool, _ error) {
+	k := f.keeper
+	if err := k.name(ctx); err != nil { // This write follows every entry that any node has applied.
+		return false, err
+	}
+	if position, err := k.book.Applied(ctx); err != nil || position >= shipped {
+		return false, err
+	}
+	stored, _, err := k.book.Get(nameKey)
+	if err != nil {
+		return false, err
+	}
+	if name, err := k.bookName(); err != nil || name != f.Book {
+		return err == nil, err
+	}
+	err = k.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Unchanged(nameKey, stored)}, Puts: []book.Put{newName()}})
+	if errors.Is(err, book.ErrCondition) { // A sibling was first.
+		err = nil
+	}
+	return err == nil, err
 }
 
 func (k *Keeper) bookName() (string, error) {

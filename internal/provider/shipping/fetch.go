@@ -73,22 +73,25 @@ type fetch struct {
 	*Store
 	Request
 	told map[string]bool
+	// notGiven is the first failure to get an object from the store.
+	notGiven error
 }
 
 // Fetch returns the backup that reaches furthest. It goes round a flawed object by another
 // node's run, or by an earlier whole book. If there is no way round, the backup ends before that object.
+// But it fails if the store or the network kept an object from it, since another try may get further.
 func (s *Store) Fetch(ctx context.Context, request Request) (*Fetched, error) {
-	runs, _, err := s.list(ctx)
+	runs, _, err := s.list(ctx, "")
 	if err != nil {
 		return nil, fmt.Errorf("list the store: %w", err)
 	}
-	f := &fetch{s, request, map[string]bool{}}
+	f := &fetch{Store: s, Request: request, told: map[string]bool{}}
 	latest, err := f.chooseBook(runs)
 	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(runs, func(r run, _ []object) bool { return r.book != latest.book })
-	chains := f.chainsOf(runs)
+	chains := chainsOf(runs, f.flaw)
 	if len(chains) == 0 {
 		return nil, errors.New("no whole book has reached the store, only changes. If this one was lost soon after a restore, fetch the book before it with --book")
 	}
@@ -111,12 +114,16 @@ func (s *Store) Fetch(ctx context.Context, request Request) (*Fetched, error) {
 		next.Close()
 	}
 	if best == nil {
-		return nil, errors.New("the store has no whole book that is sound and that this key can read")
+		return nil, cmp.Or(f.notGiven, errors.New("the store has no whole book that is sound and that this key can read"))
 	}
 	// Nodes ship at different instants, so a broken run can be one object ahead of a sound one that is up to date.
 	best.Latest, best.EndsEarly = latest.reach, slices.ContainsFunc(runs[latest.run], func(o object) bool {
 		return byMoment(o, best.last) > 0 && (o.number < latest.number || o.run == best.last.run)
 	})
+	if best.EndsEarly && f.notGiven != nil {
+		best.Close()
+		return nil, f.notGiven
+	}
 	return best, nil
 }
 
@@ -161,38 +168,38 @@ type SeveralBooksError struct {
 }
 
 func (e *SeveralBooksError) Error() string {
-	return "name one of the store's books. Each restore begins a new one:\n" + strings.Join(e.lines, "\n")
+	return "name one of the store's books. A restore begins a new one, and so do disks that are put back:\n" + strings.Join(e.lines, "\n")
 }
 
 // chainsOf returns a chain for each whole book, and those that go on into runs which have none.
-func (f *fetch) chainsOf(runs map[run][]object) (chains []chain) {
+func chainsOf(runs map[run][]object, flaw func(name string, why error)) (chains []chain) {
 	var openings []chain
 	for _, objects := range runs {
 		slices.SortFunc(objects, func(a, b object) int { return cmp.Or(byNumber(a, b), byMoment(a, b)) })
 		for _, o := range objects {
 			if o.whole {
-				chains = append(chains, f.chainFrom(o, objects))
+				chains = append(chains, chainFrom(o, objects, flaw))
 			} else if o.opens() && !slices.ContainsFunc(objects, isWhole) {
-				openings = append(openings, f.chainFrom(o, objects))
+				openings = append(openings, chainFrom(o, objects, flaw))
 			}
 		}
 	}
 	chains = append(chains, joinRuns(chains, openings)...)
 	for r := range runs {
 		if !slices.ContainsFunc(chains, func(c chain) bool { return c.last().run == r }) {
-			f.flaw(r.folder()+"/*.whole", errors.New("it is missing, or its node had not finished sending it"))
+			flaw(r.folder()+"/*.whole", errors.New("it is missing, or its node had not finished sending it"))
 		}
 	}
 	return chains
 }
 
 // chainFrom returns first, and the changes that follow it among its run's sorted objects.
-func (f *fetch) chainFrom(first object, objects []object) chain {
+func chainFrom(first object, objects []object, flaw func(name string, why error)) chain {
 	c := chain{objects: []object{first}}
 	for _, o := range objects {
 		wanted := c.last().number + 1
 		if o.number > wanted {
-			f.flaw(fmt.Sprintf("%s/%010d-*.changes", o.folder(), wanted), errors.New("it is missing"))
+			flaw(fmt.Sprintf("%s/%010d-*.changes", o.folder(), wanted), errors.New("it is missing"))
 			break
 		}
 		if o.number == wanted && !o.whole {
@@ -221,6 +228,9 @@ func (f *fetch) follow(ctx context.Context, c chain) (*Fetched, error) {
 		return nil, err
 	}
 	f.flaw(flawed.name(), err)
+	if f.notGiven == nil && errors.Is(err, errNotGiven) {
+		f.notGiven = fmt.Errorf("%s: %w. The backup may be sound, so try again. To do without that object, move it out of the store", f.path(flawed.name()), err)
+	}
 	if flawed.whole || got.last.run != c.last().run || got.last.position < c.trueFrom {
 		got.Close()
 		got = nil

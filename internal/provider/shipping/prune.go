@@ -17,7 +17,7 @@ func (s *Shipper) prune(ctx context.Context, tried object) error {
 	ctx, cancel := context.WithTimeout(ctx, pruneLimit)
 	defer cancel()
 	store := s.config.Store
-	runs, strays, err := store.list(ctx)
+	runs, strays, err := store.list(ctx, "")
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -49,6 +50,8 @@ type memory struct {
 	stored  map[string]time.Time
 	// before runs before each put, which fails with its error.
 	before func(ctx context.Context, name string) error
+	// broken names the objects whose downloads break half way.
+	broken func(name string) bool
 }
 
 func (m *memory) edit(change func()) {
@@ -80,7 +83,15 @@ func (m *memory) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	if m.edit(func() { content = m.content[name] }); content == nil {
 		return nil, fs.ErrNotExist
 	}
+	if m.broken != nil && m.broken(name) {
+		return io.NopCloser(io.MultiReader(bytes.NewReader(content[:len(content)/2]), iotest.ErrReader(io.ErrUnexpectedEOF))), nil
+	}
 	return io.NopCloser(bytes.NewReader(content)), nil
+}
+
+func (m *memory) Has(_ context.Context, name string) (has bool, _ error) {
+	m.edit(func() { _, has = m.content[name] })
+	return has, nil
 }
 
 func (m *memory) List(_ context.Context, folder string) (objects []bucket.Object, _ error) {
@@ -147,12 +158,14 @@ type shipper struct {
 	stop func()
 }
 
-func (w *world) ship(n *providertest.Node) shipper {
+func (w *world) ship(n *providertest.Node) shipper { return w.shipWholeEvery(n, wholeEvery) }
+
+func (w *world) shipWholeEvery(n *providertest.Node, d time.Duration) shipper {
 	s := shipping.New(shipping.Config{
 		Store: w.store, Recipients: []age.Recipient{w.key.Recipient()}, Node: n.Name, Keeper: n.Backups, Ready: n.MayShip,
 		Retention: n.Retention, Logger: slog.New(slog.DiscardHandler),
 	})
-	s.ShipWholeEvery(wholeEvery)
+	s.ShipWholeEvery(d)
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx) })

@@ -8,12 +8,14 @@
 // successor would have to send the whole book first, and nothing new would be safe meanwhile.
 //
 // A node holds only public keys, so it cannot read what it has shipped (store.go).
+// It lists the store to learn what a restore would get, and begins again if that falls short (check.go).
 // It deletes what a later whole book has made needless (prune.go).
 package shipping
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -40,6 +42,8 @@ const (
 	// wholeRetry is the wait after a whole book could not be shipped.
 	wholeRetry = 15 * time.Second
 )
+
+var errLate = fmt.Errorf("the store has not taken an object within %v", MostLost)
 
 // Config describes one node's shipping.
 type Config struct {
@@ -114,7 +118,7 @@ func await(ctx context.Context, due <-chan time.Time) {
 	}
 }
 
-// shipRun ships one run, until it has missed a write.
+// shipRun ships one run, until it has missed a write or the store has lost one.
 func (s *Shipper) shipRun(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, MostLost)
 	defer cancel()
@@ -123,9 +127,25 @@ func (s *Shipper) shipRun(ctx context.Context) error {
 		return err
 	}
 	defer follower.Close()
+	s.beginRun()
+	running, end := context.WithCancel(ctx)
+	c := &checker{Shipper: s, follower: follower, landed: make(chan struct{}, 1)}
+	var checks sync.WaitGroup
+	checks.Go(func() {
+		if why := c.watch(running); why != nil {
+			s.config.Logger.Warn("the shipped backup falls short", "error", why)
+			end()
+		}
+	})
+	defer checks.Wait()
+	defer end()
+	return s.shipMoments(running, follower, c.noteLanding)
+}
+
+// shipMoments calls landed after each object that the store has taken.
+func (s *Shipper) shipMoments(ctx context.Context, follower *backup.Follower, landed func()) error {
 	var wholes sync.WaitGroup
 	defer wholes.Wait()
-	s.beginRun()
 
 	// The timer stands still while a whole book is on its way. The changes go on beside that, however long it takes.
 	nextWhole := time.NewTimer(s.wholeEvery)
@@ -157,12 +177,14 @@ func (s *Shipper) shipRun(ctx context.Context) error {
 		next.position, next.reach = moment.Position, moment.Reach
 		this := shipment{next, moment.Version, began}
 		if whole := moment.Whole; whole != nil {
-			wholes.Go(func() { nextWhole.Reset(s.shipWhole(ctx, this, whole)) })
+			wholes.Go(func() { nextWhole.Reset(s.shipWhole(ctx, this, whole, landed)) })
 		}
-		s.shipChanges(ctx, this, moment.Changes)
+		s.shipChanges(ctx, this, moment.Changes, landed)
 		next.number, wholeIsDue = next.number+1, false
 	}
-	s.finish() // A whole book may still be on its way.
+	if hurried > 0 {
+		s.finish() // A whole book may still be on its way.
+	}
 	return nil
 }
 
@@ -176,7 +198,9 @@ type shipment struct {
 
 // shipChanges tries until it succeeds, since every later object of the run needs this one. A try that
 // seemed to fail may land late, so each has the same content. Later writes wait in the book's Tail, which is bounded.
-func (s *Shipper) shipChanges(ctx context.Context, o shipment, changes book.Writes) {
+func (s *Shipper) shipChanges(ctx context.Context, o shipment, changes book.Writes, landed func()) {
+	// S3's requests are repeated for a minute before they fail, which is long after the backup has fallen behind.
+	defer time.AfterFunc(MostLost, func() { s.note(ctx, sendingChanges, errLate) }).Stop()
 	for ; ctx.Err() == nil; await(ctx, time.After(time.Second)) {
 		err := s.config.Store.put(ctx, o, s.config.Recipients, func(w io.Writer) error {
 			_, err := w.Write(changes)
@@ -184,18 +208,20 @@ func (s *Shipper) shipChanges(ctx context.Context, o shipment, changes book.Writ
 		})
 		if s.note(ctx, sendingChanges, err); err == nil {
 			s.shipped(o)
+			landed()
 			return
 		}
 	}
 }
 
 // shipWhole tries once, so that a store which is down pins no old tables on the node's disk. It returns the wait until the next.
-func (s *Shipper) shipWhole(ctx context.Context, o shipment, write func(io.Writer) error) time.Duration {
+func (s *Shipper) shipWhole(ctx context.Context, o shipment, write func(io.Writer) error, landed func()) time.Duration {
 	o.whole = true
 	err := s.config.Store.put(ctx, o, s.config.Recipients, write)
 	wait := wholeRetry
 	if s.note(ctx, sendingWhole, err); err == nil {
 		s.shipped(o)
+		landed()
 		s.config.Logger.Info("shipped the whole book", "object", o.name(), "took", time.Since(o.began))
 		wait = s.wholeEvery
 	}

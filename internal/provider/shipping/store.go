@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"path"
 	"strings"
 	"time"
 
@@ -29,12 +30,13 @@ import (
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-// stallLimit is how long an object may go without moving. S3 takes 16 MiB at a time.
+// stallLimit is how long an object may go without moving, in a bucket that does not time its own requests.
 const stallLimit = time.Minute
 
 var (
-	errStalled  = fmt.Errorf("the store has moved nothing for %v", stallLimit)
 	errUnsigned = errors.New("it was cut, altered or renamed, or this provider did not write it")
+	// errNotGiven is a failure of the store or the network, and says nothing of the object.
+	errNotGiven = errors.New("the store did not give it")
 )
 
 var format = checked.Format{Magic: "APBOOKSH", Version: versions.Shipment}
@@ -84,9 +86,9 @@ func (s *Store) signer(name string) hash.Hash {
 	return mac
 }
 
-// list returns the objects of each run, and the names of the other files in its folder.
-func (s *Store) list(ctx context.Context) (runs map[run][]object, strays map[run][]string, _ error) {
-	listed, err := s.bucket.List(ctx, s.folder)
+// list returns the objects of each run, and the names of the other files in its folder. under is "", a book, or a run's folder.
+func (s *Store) list(ctx context.Context, under string) (runs map[run][]object, strays map[run][]string, _ error) {
+	listed, err := s.bucket.List(ctx, path.Join(s.folder, under))
 	runs, strays = map[run][]object{}, map[run][]string{}
 	for _, l := range listed {
 		name := strings.TrimPrefix(l.Name, s.path(""))
@@ -100,23 +102,9 @@ func (s *Store) list(ctx context.Context) (runs map[run][]object, strays map[run
 	return runs, strays, err
 }
 
-// watchdog ends a context once nothing has been written to it for stallLimit.
-type watchdog struct{ *time.Timer }
-
-func newWatchdog(ctx context.Context) (_ context.Context, _ watchdog, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
-	return ctx, watchdog{timer}, func() { timer.Stop(); cancel(nil) }
-}
-
-func (w watchdog) Write(p []byte) (int, error) {
-	w.Reset(stallLimit)
-	return len(p), nil
-}
-
 // put stores what write gives. It always calls write once, whose writer fails as soon as ctx ends, even if the store hangs.
 func (s *Store) put(ctx context.Context, o shipment, to []age.Recipient, write func(io.Writer) error) error {
-	ctx, moved, stop := newWatchdog(ctx)
+	ctx, moved, stop := bucket.Watch(ctx, stallLimit)
 	defer stop()
 	plain, written := io.Pipe()
 	context.AfterFunc(ctx, func() { _ = plain.Close() }) // It never fails.
@@ -153,15 +141,40 @@ func (s *signature) Read(p []byte) (int, error) {
 // get gives an object's content to read. It refuses one from a later pool version.
 // The signature comes last, so nothing that was read counts unless get returns nil.
 func (s *Store) get(ctx context.Context, o object, keys []age.Identity, read func(io.Reader) error) error {
-	ctx, moved, stop := newWatchdog(ctx)
+	ctx, moved, stop := bucket.Watch(ctx, stallLimit)
 	defer stop()
 	stored, err := s.bucket.Get(ctx, s.path(o.name()))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNotGiven, err)
 	}
 	defer stored.Close()
+	arriving := &arriving{Reader: io.TeeReader(stored, moved)}
+	err = s.verify(o, arriving, keys, read)
+	if arriving.failure != nil {
+		return fmt.Errorf("%w: %w", errNotGiven, arriving.failure)
+	}
+	return err
+}
+
+// arriving remembers a failure to read, which the layers above it would take for damage.
+type arriving struct {
+	io.Reader
+	failure error
+}
+
+func (a *arriving) Read(p []byte) (n int, err error) {
+	if a.failure != nil {
+		return 0, a.failure
+	}
+	if n, err = a.Reader.Read(p); err != io.EOF { // An error that wraps io.EOF is a broken connection.
+		a.failure = err
+	}
+	return n, err
+}
+
+func (s *Store) verify(o object, stored io.Reader, keys []age.Identity, read func(io.Reader) error) error {
 	mac := s.signer(o.name())
-	signed := io.TeeReader(io.LimitReader(stored, o.sizeBytes-sha256.Size), io.MultiWriter(mac, moved))
+	signed := io.TeeReader(io.LimitReader(stored, o.sizeBytes-sha256.Size), mac)
 	unread := decrypt(signed, keys, read)
 	if errors.Is(unread, checked.ErrNewerFormat) {
 		return unread
