@@ -17,7 +17,8 @@ import (
 // renewSignature signs a stored page, which may be nil, if its provider has no signature there that still holds.
 //
 // A node that fetched a page has not signed it. If the signers then left, it would hold a page that nobody could
-// take from it. So it signs once any signature has lapsed, or the page is settled. That vouches for nothing new:
+// take from it. So it signs once any signature has lapsed, or the page is settled. A newcomer signs a page that the
+// pool has outgrown, too, since those who saw it may be a majority no more. That vouches for nothing new:
 // a page is stored only if this provider or two others have signed it, and an honest one signs only what is certified.
 func (h *History) renewSignature(p *page, settled bool) {
 	c := h.config.Index.Charter()
@@ -27,9 +28,23 @@ func (h *History) renewSignature(p *page, settled bool) {
 	}
 	valid := signers(&p.HistoryPage, c)
 	_, signed := valid[own.ID]
-	if lapsed := len(valid) < len(p.Signatures); !signed && (settled || lapsed) {
+	lapsed := len(valid) < len(p.Signatures)
+	if isDue := settled || lapsed || isOutgrown(p, valid, c); isDue && !signed {
 		p.Signatures = slices.Insert(p.Signatures, 0, h.signature(p))
 	}
+}
+
+// isOutgrown reports whether a page is from an earlier charter, and its valid signatures are too few for this one.
+func isOutgrown(p *page, valid map[string]client.Signature, c *charter.Charter) bool {
+	return p.CharterVersion < c.Version && len(valid) < c.Majority()
+}
+
+// setSignatures leaves an outgrown page its earlier version, which tells those who fetch it to sign it.
+func (p *page) setSignatures(valid map[string]client.Signature, c *charter.Charter) {
+	if !isOutgrown(p, valid, c) {
+		p.CharterVersion = c.Version
+	}
+	p.Signatures = slices.Collect(maps.Values(valid))
 }
 
 func (h *History) signature(p *page) client.Signature {

@@ -1,6 +1,6 @@
 package history
 
-// This file keeps old pages proved as nodes are retired and keys replaced. A node then looks
+// This file keeps old pages proved as providers join, nodes are retired and keys replaced. A node then looks
 // through all its pages, and collects the signatures that renew.go has peers make.
 
 import (
@@ -29,6 +29,7 @@ func (h *History) keepProved(ctx context.Context) {
 		if now := nodeKeys(c); !bytes.Equal(now, keys) {
 			keys, unproved = now, h.findUnproved(ctx, c)
 		}
+		unproved = append(h.takeOutgrown(), unproved...)
 		batch := unproved[:min(len(unproved), reproveBatch)]
 		left := h.reprove(ctx, batch)
 		unproved, wait = append(unproved[len(batch):], left...), reproveEvery
@@ -36,6 +37,13 @@ func (h *History) keepProved(ctx context.Context) {
 			wait = time.Minute
 		}
 	}
+}
+
+func (h *History) takeOutgrown() (starts []int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	starts, h.outgrown = h.outgrown, nil
+	return starts
 }
 
 func nodeKeys(c *charter.Charter) (keys []byte) {
@@ -56,7 +64,7 @@ func (h *History) findUnproved(ctx context.Context, c *charter.Charter) (starts 
 		case ctx.Err() != nil:
 			return nil
 		case err != nil, head.CharterVersion == c.Version:
-		case !l.settled && len(head.Signatures) < c.Majority(): // It never had a proof.
+		case !l.settled && len(head.Signatures) < believed(c): // No peer would take it, and so none would sign it.
 		case len(signers(head, c)) < c.Majority():
 			starts = append(starts, l.from)
 		}

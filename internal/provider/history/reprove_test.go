@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func TestHistoryIsProvedAgainOnceItsSignersHaveNewKeys(t *testing.T) {
@@ -36,5 +37,32 @@ func TestHistoryIsProvedAgainOnceItsSignersHaveNewKeys(t *testing.T) {
 		require.True(w, answer.Proved)
 		_, err = history.Verify(answer, w.Node("alpha-1").Index.Charter())
 		require.NoError(w, err)
+	})
+}
+
+func TestHistoryStaysProvedOnceThePoolHasGrown(t *testing.T) {
+	inWorldWith(t, providertest.Options{Providers: 5}, func(w *world) {
+		w.keeper("charlie-1").stop()
+		later := w.Charter.Providers[2:]
+		for _, p := range later {
+			w.amend(func(c *charter.Charter) { c.Remove(p.ID) })
+		}
+		w.file(9, 0, time.Hour)
+		w.wait(5 * time.Second)
+		at := w.now()
+		w.wait(90 * time.Second)
+		members := []string{"alpha-1", "bravo-1"}
+		for _, p := range later {
+			w.amend(func(c *charter.Charter) { c.Providers = append(c.Providers, p) })
+			members = append(members, w.start(p.Nodes[0].Name, t.TempDir()).name)
+			w.wait(3 * time.Minute)
+			for _, name := range members {
+				answer, err := w.ask(name, at)
+				require.NoError(w, err, name)
+				require.True(w, answer.Proved, "at %s, in a pool of %d", name, len(members))
+				_, err = history.Verify(answer, w.Node("alpha-1").Index.Charter())
+				require.NoError(w, err)
+			}
+		}
 	})
 }
