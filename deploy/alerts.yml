@@ -186,6 +186,16 @@ groups:
         annotations:
           summary: "The latest shipped backup is {{ $value | humanizeDuration }} old"
 
+      - alert: AirpactBackupStopped
+        # The other two alerts need the metric, which a provider loses with its last node that ships.
+        expr: >
+          count by (job) (last_over_time(airpact_backup_age_seconds[7d])) and on (job) airpact_build_info
+          unless on (job) airpact_backup_age_seconds
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "No node ships a backup any more"
+
       - alert: AirpactBackupFailing
         # The last case is a node that ships nothing while its siblings do, as one that was added later.
         expr: >

@@ -98,6 +98,17 @@ tests:
           - {labels: '{alertname="AirpactWaiting"}', value: 1}
           - {labels: '{alertname="AirpactZones"}', value: 1}
 
+  - name: the only node comes back with no backup in its settings
+    interval: 1m
+    input_series:
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="index"}', values: 1+0x50}
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="book"}', values: 1+0x50}
+      - {series: 'airpact_build_info{job="airpact",instance="n1"}', values: 1+0x50}
+      - {series: 'airpact_backup_age_seconds{job="airpact",instance="n1"}', values: 2+0x10 stale}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="AirpactBackupStopped"}', value: 1}]}
+
   - name: one node ships no backup, a second cannot delete, and then the store goes down
     interval: 1m
     input_series:

@@ -14,7 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/access"
-	"github.com/airpact/airpact/internal/provider/shipping"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -66,7 +65,7 @@ func NewMember(dir string, region Region, places []Place, former Former) (_ *Mem
 		m.Founders = append(m.Founders, place.Name)
 	}
 	for _, place := range places {
-		listed, err := m.addNodeKeeping(place, former.retentionDays)
+		listed, err := m.addNodeWith(place, former.settings)
 		if err == nil && former.secret != nil {
 			err = errors.Join(node.NoteEarlierBook(m.NodeDir(place.Name)), former.ended.Write(m.NodeDir(place.Name)))
 		}
@@ -134,32 +133,18 @@ func (m *Member) Client() (*client.Client, error) {
 
 // addNode makes a node's folder, which still lacks the charters, and returns the
 // node as the charter should list it. The caller saves m.
-// The longest retention counts, so the default would either lengthen it now, or shorten it once the other nodes have gone.
 func (m *Member) addNode(place Place) (charter.Node, error) {
-	return m.addNodeKeeping(place, m.longestRetention())
+	return m.addNodeWith(place, readSettings(m.nodeDirs()...))
 }
 
-// longestRetention is the highest retention_days in the nodes' folders that are in the provider's.
-func (m *Member) longestRetention() (days uint16) {
+func (m *Member) nodeDirs() (dirs []string) {
 	for _, n := range m.Nodes {
-		if config, err := node.ReadConfig(m.NodeDir(n.Name)); err == nil {
-			days = max(days, config.RetentionDays)
-		}
+		dirs = append(dirs, m.NodeDir(n.Name))
 	}
-	return days
+	return dirs
 }
 
-// backupSettings are those of the first node's folder in the provider's that has any, or nil.
-func (m *Member) backupSettings() *shipping.Settings {
-	for _, n := range m.Nodes {
-		if config, err := node.ReadConfig(m.NodeDir(n.Name)); err == nil && config.Backup != nil {
-			return config.Backup
-		}
-	}
-	return nil
-}
-
-func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed charter.Node, err error) {
+func (m *Member) addNodeWith(place Place, shared settings) (listed charter.Node, err error) {
 	if err := place.check(); err != nil {
 		return listed, err
 	}
@@ -170,10 +155,12 @@ func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed chart
 	if err := m.shareIssuerKey(place.Name); err != nil {
 		return listed, err
 	}
-	config := &node.Config{
-		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: access.Hashed(m.Credentials),
-		RetentionDays: retentionDays, Backup: m.backupSettings(),
+	config, err := shared.giveTo(dir)
+	if err != nil {
+		return listed, err
 	}
+	config.Format, config.Name, config.Provider, config.Founders = node.ConfigFormat, place.Name, m.ID, m.Founders
+	config.Secret, config.Credentials = m.Secret, access.Hashed(m.Credentials)
 	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))
 	if err != nil {
 		return listed, err

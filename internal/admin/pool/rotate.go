@@ -1,6 +1,6 @@
 package pool
 
-// This file replaces a provider's built-in credentials, and reuses its secret and its period of retention after the loss of its key.
+// This file replaces a provider's built-in credentials, and reuses its secret and its settings after the loss of its key.
 
 import (
 	"context"
@@ -121,8 +121,8 @@ func (m *Member) updatePoolFile(dir string) error {
 
 // Former is what a provider that has lost its key keeps, so that its flights come back.
 type Former struct {
-	secret        []byte
-	retentionDays uint16
+	secret   []byte
+	settings settings
 	// ended keeps a backup from bringing back access that has ended since it was made.
 	ended access.Ended
 }
@@ -130,16 +130,12 @@ type Former struct {
 // ReadFormer reads the folder of a provider with this id, or of one of its nodes.
 func ReadFormer(dir, id string) (Former, error) {
 	if m, err := OpenMember(dir); err == nil && m.ID == id {
-		var folders []string
-		for _, n := range m.Nodes {
-			folders = append(folders, m.NodeDir(n.Name))
-		}
-		ended, err := access.ReadEnded(folders...)
-		return Former{m.Secret, m.longestRetention(), ended}, err
+		ended, err := access.ReadEnded(m.nodeDirs()...)
+		return Former{m.Secret, readSettings(m.nodeDirs()...), ended}, err
 	}
 	if config, err := node.ReadConfig(dir); err == nil && config.Provider == id {
 		ended, err := access.ReadEnded(dir)
-		return Former{config.Secret, config.RetentionDays, ended}, err
+		return Former{config.Secret, readSettings(dir), ended}, err
 	}
 	return Former{}, fmt.Errorf("%s holds no readable %s or %s of %s", dir, memberFile, node.ConfigFile, id)
 }
