@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func charterShowCommand() *cobra.Command {
 			encoder.SetIndent("", "  ")
 			return encoder.Encode(shown)
 		case a != nil:
-			return printAmendment(cmd.OutOrStdout(), present, a)
+			return printAmendment(cmd.Context(), cmd.OutOrStdout(), m, present, a)
 		}
 		return printCharter(cmd.OutOrStdout(), present)
 	})
@@ -156,13 +157,15 @@ func checkFollows(present *charter.Charter, a *charter.Amendment) error {
 	return present.CheckGate(a)
 }
 
-func printAmendment(out io.Writer, present *charter.Charter, a *charter.Amendment) error {
+// printAmendment is given no member if the pool cannot be reached.
+func printAmendment(ctx context.Context, out io.Writer, m *pool.Member, present *charter.Charter, a *charter.Amendment) error {
 	if err := checkFollows(present, a); err != nil {
 		return err
 	}
 	for _, line := range pool.Changes(present, a.Charter) {
 		fmt.Fprintln(out, line)
 	}
+	printDroppedPads(ctx, out, m, present, a.Charter)
 	if present.IsGate(a) {
 		fmt.Fprintf(out, "This is the gate to pool version %d. Nodes that cannot run it will stop, and there is no way back.\n", a.Charter.InForce())
 	}
@@ -199,7 +202,11 @@ func charterSignCommand() *cobra.Command {
 			return err
 		}
 		a.Sign(m.ID, key)
-		if err := printAmendment(cmd.OutOrStdout(), present, a); err != nil {
+		online := m
+		if *against != "" {
+			online = nil
+		}
+		if err := printAmendment(cmd.Context(), cmd.OutOrStdout(), online, present, a); err != nil {
 			return err
 		}
 		return node.WriteJSON(paths[0], a)
@@ -236,6 +243,9 @@ func charterApplyCommand() *cobra.Command {
 			if err := m.MayApplyGate(cmd.Context(), present, merged); err != nil {
 				return err
 			}
+		}
+		if checkFollows(present, merged) == nil { // A pad may be newer than the signatures.
+			printDroppedPads(cmd.Context(), cmd.OutOrStdout(), m, present, merged.Charter)
 		}
 		var next *charter.Charter
 		if slices.ContainsFunc(present.Providers, func(p charter.Provider) bool { return merged.Charter.Provider(p.ID) == nil }) {

@@ -74,7 +74,7 @@ func charterProposeCommand() *cobra.Command {
 		if len(pool.Changes(present, a.Charter)) == 0 {
 			return errors.New("that would change nothing; see 'airpact charter propose --help'")
 		}
-		if err := errors.Join(printAmendment(cmd.OutOrStdout(), present, a), node.WriteJSON(*out, a)); err != nil {
+		if err := errors.Join(printAmendment(cmd.Context(), cmd.OutOrStdout(), m, present, a), node.WriteJSON(*out, a)); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Each provider that agrees runs: airpact charter sign --dir ITS_FOLDER %s\n", *out)

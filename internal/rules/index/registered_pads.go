@@ -123,7 +123,7 @@ func (g *padRegister) under(r *rules) *padRegister {
 	counts, stays := map[string]int64{}, map[*Pad]bool{}
 	for _, p := range slices.SortedFunc(slices.Values(g.pads), olderPad) {
 		member := r.members[p.Owner]
-		if member != nil && counts[p.Owner] < r.charter.RivalQuotasOf(member).Pads && r.regions.Holds(p.Owner, p.Space, 0) {
+		if member != nil && counts[p.Owner] < r.charter.RivalQuotasOf(member).Pads && r.leavesPadAtHome(p) {
 			counts[p.Owner]++
 			stays[p] = true
 		}
