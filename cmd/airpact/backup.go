@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,9 +33,9 @@ FILE may be a pipe, or - for standard output. What went there is whole only if t
 		Args:    cobra.ExactArgs(1),
 	}
 	stopped := cmd.Flags().Bool("stopped", false, "read the book from the folders of the provider's nodes, which must all have stopped")
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "with no pool, go on without some nodes' logs, although they may hold the last clearances")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "with no pool, go on without some nodes, although they may hold the last clearances and writes")
 	return unlockedMemberCommand(cmd, func(m *pool.Member, paths []string) error {
-		save := func(w io.Writer) error { return download(cmd.Context(), m, *acceptLoss, w) }
+		save := func(w io.Writer) error { return m.Backup(cmd.Context(), *acceptLoss, w) }
 		if successor.HasLeft(m) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "The pool has been left for a successor, so the book is read from the stopped nodes' folders.")
 			*stopped = true
@@ -75,18 +76,6 @@ func writeTo(path string, stdout io.Writer, fill func(io.Writer) error) (streame
 		path = target
 	}
 	return false, durable.Replace(path, func(file *os.File) error { return fill(file) })
-}
-
-func download(ctx context.Context, m *pool.Member, acceptLoss bool, w io.Writer) error {
-	c, err := m.Client()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if acceptLoss {
-		return c.BackupAcceptingLoss(ctx, w)
-	}
-	return c.Backup(ctx, w)
 }
 
 // copyVerified has save write a backup to w, and verifies it on the way.
@@ -143,7 +132,7 @@ refuses a book that is in use. FILE may be a pipe, or - for standard input, whic
 		}
 		describeRestore(cmd.OutOrStdout(), m, done)
 		describeReach(cmd.OutOrStdout(), survey.Reach())
-		return adviseConfirming(cmd.Context(), cmd.OutOrStdout(), m)
+		return adviseAfterRestore(cmd.Context(), cmd.OutOrStdout(), m)
 	})
 }
 
@@ -182,12 +171,13 @@ func describeRestore(out io.Writer, m *pool.Member, done *client.Restored) {
 	}
 }
 
-func adviseConfirming(ctx context.Context, out io.Writer, m *pool.Member) error {
+func adviseAfterRestore(ctx context.Context, out io.Writer, m *pool.Member) error {
 	c, err := m.Client()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	adviseOfGroundStops(ctx, out, c)
 	if ids, logins, err := unconfirmed(ctx, c); err != nil {
 		fmt.Fprintf(out, "Restored credentials are refused until they are confirmed, and could not be listed: %v.\n", err)
 	} else if len(ids) > 0 || logins.Unconfirmed {
@@ -195,4 +185,17 @@ func adviseConfirming(ctx context.Context, out io.Writer, m *pool.Member) error 
 			"Make those revocations and suspensions again, and then run, with your usual --dir:\n  airpact credentials confirm --provider %s --all\n", describeAccess(ids, logins), m.ID)
 	}
 	return nil
+}
+
+// adviseOfGroundStops comes while no operator has a credential that works, and so before any take-off.
+func adviseOfGroundStops(ctx context.Context, out io.Writer, c *client.Client) {
+	standing := "could not be listed"
+	if list, err := c.GroundStops(ctx); err == nil {
+		var ids []string
+		for _, stop := range list.GroundStops {
+			ids = append(ids, stop.ID)
+		}
+		standing = "are: " + cmp.Or(strings.Join(ids, ", "), "none")
+	}
+	fmt.Fprintf(out, "A ground stop that was made or changed after the backup is lost, so put it again before you let operators in. Those in force %s.\n", standing)
 }

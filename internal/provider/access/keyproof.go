@@ -90,6 +90,19 @@ func (g *Gate) AuthenticateWithoutBook(ctx context.Context, token, proof string)
 	return builtInCallers["provider"], confirm, nil
 }
 
+// AuthenticateLocally is for a backup of a book that has stopped, and waits for neither log. This node may lack the
+// news that the provider's credential or its key has been replaced, so the caller must show both.
+func (g *Gate) AuthenticateLocally(token, proof string) (Caller, error) {
+	if why := g.Unsettled(); why != nil { // An emptied book has no settings.
+		return Caller{}, why
+	}
+	caller, err := g.localCaller(token)
+	if err == nil && (!caller.Provider || !g.provesKey("", proof)) {
+		return Caller{}, fail.New(http.StatusUnauthorized, "unauthorized", "the book has stopped, so a backup needs the provider's credential and a proof of its key, which 'airpact backup' makes from provider.key")
+	}
+	return caller, err
+}
+
 // AuthenticateForRestore takes only a proof of the provider's key. A new book has the credentials of
 // the folder from which its nodes started, which may have been replaced since, and the restore retires them all.
 func (g *Gate) AuthenticateForRestore(ctx context.Context, proof string) (Caller, error) {

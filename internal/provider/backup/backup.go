@@ -36,6 +36,8 @@ const (
 	heldPrefix = extraPrefix + "2"
 	// poolPatience is how long a backup waits for the pool, which it can do without.
 	poolPatience = time.Second
+	// BookPatience is how long a backup that accepts loss waits for each answer from the book.
+	BookPatience = 2 * time.Second
 )
 
 // Source is a whole backup, from a file or from anywhere else.
@@ -126,16 +128,7 @@ func (k *Keeper) Owner() string { return Owner(k.index.Charter().Pool, k.id) }
 // While the pool has no majority, it lists the index as this node last saw it, and as the provider's logs go on from there.
 // It then refuses unless it can read the log of every node, since any of them may have given a clearance that the rest lack.
 func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
-	return k.save(ctx, from, false, w)
-}
-
-// SaveAcceptingLoss is Save for a provider that has lost one of those logs for good.
-func (k *Keeper) SaveAcceptingLoss(ctx context.Context, from string, w io.Writer) error {
-	return k.save(ctx, from, true, w)
-}
-
-func (k *Keeper) save(ctx context.Context, from string, acceptLoss bool, w io.Writer) error {
-	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}}); err != nil {
+	if err := k.record(ctx, from); err != nil {
 		return err
 	}
 	read, err := k.beginExtras(ctx)
@@ -143,11 +136,36 @@ func (k *Keeper) save(ctx context.Context, from string, acceptLoss bool, w io.Wr
 		return err
 	}
 	if read.poolIsAway {
-		if read.stored, err = k.provider.Stored(ctx); err != nil && !acceptLoss {
+		if read.stored, err = k.provider.Stored(ctx); err != nil {
 			return fail.New(http.StatusServiceUnavailable, "not_ready", "the pool is away, and %v", Unread(err))
 		}
 	}
 	return k.book.Backup(ctx, k.Owner(), func() []book.Put { return k.finishExtras(ctx, read).all() }, w)
+}
+
+// SaveAcceptingLoss is Save for a provider that lacks a node. A book that loses one while the pool is away takes no writes,
+// and may pass no barrier. So this then writes the local copy, and claims nothing after that was last known to be whole.
+func (k *Keeper) SaveAcceptingLoss(ctx context.Context, from string, w io.Writer) error {
+	tryBook := func(try func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(ctx, BookPatience)
+		defer cancel()
+		_ = try(ctx) // The backup does without.
+	}
+	tryBook(func(ctx context.Context) error { return k.record(ctx, from) })
+	read, err := k.beginExtras(ctx)
+	if err != nil {
+		return err
+	}
+	if read.poolIsAway {
+		read.stored, _ = k.provider.Stored(ctx) // It gives the best that it has.
+	}
+	tryBook(k.book.Barrier)
+	read.before.Reach = min(read.before.Reach, k.book.FreshAt())
+	return k.book.BackupLocal(k.Owner(), func() []book.Put { return k.finishExtras(ctx, read).all() }, w)
+}
+
+func (k *Keeper) record(ctx context.Context, from string) error {
+	return k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}})
 }
 
 // Unread explains the refusal of a backup for which some nodes' logs could not be read.

@@ -74,6 +74,7 @@ func newListing() *Listing {
 func List(x *index.Index, provider string) *Listing {
 	l := newListing()
 	l.Seq, l.Terms, l.successions = x.Seq(), x.Terms(provider), uint(len(x.Successions()))
+	l.Reach = x.Present() // A node that runs knows better (extras.go).
 	live, cursor := x.AllButCovers()
 	l.Cursor = cursor
 	for e := range live {

@@ -29,6 +29,11 @@ func (b *Book) Backup(ctx context.Context, owner string, more func() []Put, w io
 	return b.machine.Backup(owner, more, w)
 }
 
+// BackupLocal is Backup with no barrier, for a book that has stopped. It may lack what was acknowledged after FreshAt.
+func (b *Book) BackupLocal(owner string, more func() []Put, w io.Writer) error {
+	return b.machine.Backup(owner, more, w)
+}
+
 // Backup is Book.Backup for a machine that no log feeds any more.
 func (m *Machine) Backup(owner string, more func() []Put, w io.Writer) error {
 	v, err := m.view(Range{})

@@ -15,6 +15,7 @@ package book
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
@@ -42,6 +43,8 @@ type Log interface {
 type Book struct {
 	machine *Machine
 	log     Log
+	// freshAt is when a Barrier that passed began, in microseconds.
+	freshAt atomic.Int64
 }
 
 // New joins a machine and the log that feeds it. The caller closes both, the
@@ -118,8 +121,16 @@ func (b *Book) Roster() *replica.Roster { return b.machine.Roster() }
 // Barrier returns once local reads show every write acknowledged, at any node,
 // before the call.
 func (b *Book) Barrier(ctx context.Context) error {
-	return admission.Await(ctx, admission.Book, b.log.Barrier)
+	began := time.Now()
+	err := admission.Await(ctx, admission.Book, b.log.Barrier)
+	if err == nil {
+		b.freshAt.Store(began.UnixMicro())
+	}
+	return err
 }
+
+// FreshAt is a time, by this machine's clock, before which the local book has all that was acknowledged. It is 0 until a Barrier has passed.
+func (b *Book) FreshAt() int64 { return b.freshAt.Load() }
 
 // BeginBarrier starts a Barrier for a caller that has other things to wait for meanwhile.
 func (b *Book) BeginBarrier() (wait func(context.Context) error) { return b.log.BeginBarrier() }

@@ -45,6 +45,7 @@ func TestABackupFromARestartedNodeWithNoPoolHasItsLastClearance(t *testing.T) {
 	refused(t, "stop all of this provider's nodes", "backup", "--stopped", "--dir", filepath.Join(p.Dir, "corvid"), path)
 	p.Node("corvid-1").Kill()
 	requireEntry("--stopped")
+	require.Contains(t, airpact(t, "verify-backup", "--dir", filepath.Join(p.Dir, "corvid"), path), "acknowledged before", "or a restore would mark all the past as lost")
 }
 
 func startThreeOfThree(t *testing.T) (p *pool.Pool, own, atMirror *client.Client) {
@@ -101,6 +102,31 @@ func TestABackupWithNoPoolIsRefusedWithoutEveryLog(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(p.Node("corvid-1").Dir, node.DataDir)))
 	refused(t, "--accept-loss", "backup", "--stopped", "--dir", dir, path)
 	airpact(t, "backup", "--stopped", "--accept-loss", "--dir", dir, path)
+}
+
+func TestABackupIsTakenWhileThePoolAndTheBookHaveStopped(t *testing.T) {
+	p, own, atMirror := startThreeOfThree(t)
+	id, err := index.ParseID(file(t, own, 1).Reservation)
+	require.NoError(t, err)
+	require.NoError(t, atMirror.Backup(patient(t), io.Discard)) // The mirror has then applied all.
+	for _, n := range p.Nodes {
+		if n.Provider != "corvid" {
+			n.Kill()
+		}
+	}
+	dir, path := filepath.Join(p.Dir, "corvid"), filepath.Join(t.TempDir(), "book.backup")
+	for _, name := range []string{"corvid-1", "corvid-2"} { // The book takes no writes, and then has no majority.
+		p.Node(name).Kill()
+		airpact(t, "backup", "--accept-loss", "--dir", dir, path)
+		saved, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(saved, append([]byte("z1"), id[:]...)))
+		proof := airpact(t, "verify-backup", "--dir", dir, path)
+		require.Contains(t, proof, "acknowledged before")
+		require.NotContains(t, proof, "no id or details")
+	}
+	require.Equal(t, http.StatusServiceUnavailable, client.StatusOf(atMirror.BackupAcceptingLoss(patient(t), io.Discard)), "a credential is not enough")
+	require.Equal(t, http.StatusUnauthorized, client.StatusOf(atMirror.BackupOfStoppedBook(patient(t), "9999999999.forged", io.Discard)))
 }
 
 func TestAProvidersFolderInALocalPoolServesItsCommands(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -22,12 +23,31 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
+// authenticateForBackup falls back on the local book, if the caller accepts loss and has a proof of the provider's key.
+func (c *Call) authenticateForBackup(ctx context.Context) (err error) {
+	gate, proof := c.server.provider.Access, c.Request.Header.Get(client.KeyProofHeader)
+	acceptsLoss, _ := strconv.ParseBool(c.Request.URL.Query().Get("accept_loss")) // The query is checked only after the credential.
+	if !acceptsLoss || proof == "" {
+		c.Caller, err = gate.Authenticate(ctx, c.Bearer())
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, backup.BookPatience)
+	defer cancel()
+	c.Caller, err = gate.Authenticate(ctx, c.Bearer())
+	if refusal, ok := errors.AsType[*provider.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		c.Caller, err = gate.AuthenticateLocally(c.Bearer(), proof)
+		c.salvageProof = proof
+	}
+	return err
+}
+
 func (s *Server) backup(ctx context.Context, c *Call) error {
 	save := s.provider.Backups.Save
 	if acceptsLoss, err := c.flag("accept_loss"); err != nil {
 		return err
 	} else if acceptsLoss {
 		save = s.provider.Backups.SaveAcceptingLoss
+		s.config.Logger.Warn("giving a backup that accepts loss, which a book that has stopped cannot record", "from", c.Request.RemoteAddr)
 	}
 	c.Writer.Header().Set("Content-Type", "application/octet-stream")
 	return save(ctx, c.Request.RemoteAddr, download{c})

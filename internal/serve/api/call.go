@@ -80,6 +80,8 @@ type Call struct {
 	lineage undone.Lineage
 	// unconfirmed, if set, finishes the check of the credential. It must succeed before anything is sent.
 	unconfirmed func(context.Context) error
+	// salvageProof is set if the book has stopped, and this proof of the key let the caller in.
+	salvageProof string
 	// unclassified is set while the call may or may not be an emergency.
 	unclassified bool
 	// isUrgent, if set, settles that by the body, before any work on it.

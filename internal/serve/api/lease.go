@@ -119,6 +119,9 @@ func (l *lease) check() (provider.Caller, error) {
 	if l.call.route.Restores {
 		return l.call.server.provider.Access.AuthenticateForRestore(ctx, l.keyProof)
 	}
+	if proof := l.call.salvageProof; proof != "" {
+		return l.call.server.provider.Access.AuthenticateLocally(l.token, proof)
+	}
 	if err := l.call.server.provider.Access.RefuseLocally(l.token); err != nil {
 		return provider.Caller{}, cmp.Or(l.call.refuseClosed(), err)
 	}
