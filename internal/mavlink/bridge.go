@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
@@ -46,24 +47,29 @@ type Bridge struct {
 	Say func(flight, news string)
 }
 
-// Run returns once every flight is over, or ctx ends. It fails at once if a flight cannot be read, or is closed.
+// Run returns once every flight is over, or ctx ends. It fails at once if a flight cannot be read, or none takes reports any more.
 // It fails in the end if a flight is over whose drone was not seen to land.
 func (b Bridge) Run(ctx context.Context) error {
 	out := newOutput(b.Say)
 	defer out.close()
 	escorts := map[byte]*escort{}
+	var spent []error
 	for system, id := range b.Flights {
 		flight, err := b.Provider.Flight(ctx, id)
 		if err != nil {
 			return fmt.Errorf("flight %s: %w", id, err)
-		} else if isClosed(flight) {
-			return fmt.Errorf("flight %s is %s", id, flight.State)
+		}
+		if now := time.Now(); isOver(flight, now) && !mayHaveExpired(flight, now) {
+			spent = append(spent, fmt.Errorf("flight %s is %s", id, flight.State))
 		}
 		escorts[system] = &escort{
 			provider: b.Provider, link: b.Link, system: system, id: id, drone: newDrone(), flight: flight,
 			sources: newSources(), claim: claim{folder: b.Claims, system: system},
 			say: func(news string) { out.say(id, news) },
 		}
+	}
+	if len(spent) == len(escorts) {
+		return errors.Join(spent...)
 	}
 	finished := make(chan struct{})
 	for _, e := range escorts {

@@ -1,11 +1,13 @@
 package mavlink
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -95,3 +97,43 @@ func TestAnUnplannedLandingEndsNoFlight(t *testing.T) {
 		require.Equal(r, client.StatusAirborne, r.last().Status)
 	})
 }
+
+func TestACommandThatStartsAgainReportsTheDroneOfAClosedFlight(t *testing.T) {
+	for state, planS := range map[string]int{client.StateCancelled: 900, client.StateEnded: 5} {
+		simulate(t, func(r *rig) {
+			r.takeOff()
+			r.flight.State, r.flight.Volumes = state, []client.Volume{over(0, 0, planS)}
+			r.run(Bridge{})
+			r.move(5, 10, 0)
+			require.Equal(r, client.StatusAirborne, r.last().Status)
+		})
+	}
+}
+
+func TestACommandFailsAtOnceOnlyIfNoFlightTakesReports(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.flight.State = client.StateEnded
+		r.run(Bridge{})
+		require.ErrorContains(r, r.failure, "flight parcel is ended")
+
+		r.failure, r.finished, r.flight.State = nil, false, client.StateActivated
+		fleet := withAnEndedFlight{r}
+		b := Bridge{Provider: fleet, Link: fleet, Flights: map[byte]string{system: "parcel", system + 1: "old"}, Say: func(_, _ string) {}}
+		go func() { _ = b.Run(r.Context()) }()
+		r.sleep(step / 2)
+		r.takeOff()
+		require.Equal(r, client.StatusAirborne, r.last().Status)
+	})
+}
+
+// withAnEndedFlight is a rig whose provider also has the flight "old", whose drone is switched off.
+type withAnEndedFlight struct{ *rig }
+
+func (w withAnEndedFlight) Flight(ctx context.Context, id string) (*client.Flight, error) {
+	if id == "old" {
+		return &client.Flight{State: client.StateEnded}, nil
+	}
+	return w.rig.Flight(ctx, id)
+}
+
+func (w withAnEndedFlight) Send(byte, message.Message) {}
