@@ -102,11 +102,16 @@ func (c *Client) prepare(ctx context.Context, r Request) (Request, []byte, error
 		}
 	}
 	began := moment{time.Now(), c.packs.Load()}
-	body, err := r.encode(began)
-	if err == nil && r.bearsBasis() {
-		r.tries = &tries{call: rand.Text(), of: of, body: maphash.Bytes(bodySeed, body), asked: r.Body, began: began}
-		err = r.tries.adoptName(ctx)
+	if !r.bearsBasis() {
+		body, err := r.encode(began)
+		return r, body, err
 	}
+	r.tries = &tries{call: rand.Text(), of: of, asked: r.Body, began: began}
+	if err := r.tries.adoptName(ctx); err != nil {
+		return r, nil, err
+	}
+	body, err := r.encode(r.tries.began)
+	r.tries.body = maphash.Bytes(bodySeed, body)
 	return r, body, err
 }
 

@@ -111,3 +111,15 @@ func TestAWriteThatIsTurnedAwayJustAfterItsCallerHadAccessMayHaveLanded(t *testi
 		require.NotErrorIs(t, end(withBasis(425), withBasis(status)), client.ErrOutcomeUnknown, "the node has looked at the call")
 	}
 }
+
+func TestARepeatThatAsksForSomethingElseIsNotSent(t *testing.T) {
+	declare := func(state string) client.Request {
+		return client.Request{Method: http.MethodPost, Path: "/v1/flights/f/declare", Body: client.Declaration{State: state}}
+	}
+	err := script(t, client.Config{NoRetry: true}, answer(504, problem)).Do(t.Context(), declare(client.StateNonconforming), nil)
+	ctx, err := client.Repeating(t.Context(), client.CallNames(err)...)
+	require.NoError(t, err)
+	c := script(t, client.Config{}, answer(200, "{}"))
+	require.ErrorContains(t, c.Do(ctx, declare(client.StateContingent), nil), "differs")
+	require.NoError(t, c.Do(ctx, declare(client.StateNonconforming), nil))
+}

@@ -45,14 +45,15 @@ func credentialsIssueCommand() *cobra.Command {
 	flags.BoolVar(&want.Custody, "custody", false, "let it use 'airpact custody'")
 	flags.BoolVar(&want.Regulator, "regulator", false, "let it use 'airpact incident' and 'airpact conformance', and change nothing")
 	life := flags.Duration("for", 0, "how long it lasts, such as 8h (default: until it is revoked)")
+	flags.Func("until", "the `TIME` at which it expires, in place of --for", setMoment(&want.Expires))
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		want.Operator = args[0]
-		if flags.Changed("for") {
-			want.Expires = time.Now().Add(*life)
+		if flags.Changed("for") && want.Expires.IsZero() {
+			want.Expires = time.Now().Add(*life).UTC()
 		}
 		issued, err := o.client.IssueCredential(ctx, want)
 		if err != nil {
-			return err
+			return &unsettledError{err, "It may have been issued", timeFlag("until", want.Expires)}
 		}
 		return o.show(issued, nil, func() { o.sayf("%s", issued.Token) })
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -71,9 +72,12 @@ func (p *Pair) buildRecordWrite(ctx context.Context, key string, value []byte) (
 			return txn, false, err
 		}
 		own, written := calls.Get(callName)
-		if repeats != 0 && written {
+		switch {
+		case repeats != 0 && written:
 			return txn, !own.Deleted, errWritten
-		} else if repeats != 0 && own.Basis > repeats {
+		case secret.CoversRequest(call) && calls.HasOtherCall(callName):
+			return txn, false, fail.ErrNameTaken
+		case repeats != 0 && own.Basis > repeats:
 			return txn, false, fail.ErrCallForgotten
 		}
 		txn.Conditions = []book.Condition{book.Unchanged(callsKey, callsSeen)}

@@ -9,6 +9,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (
@@ -97,4 +99,11 @@ func (s Shelf) With(added ...Stamp) []byte {
 	value, _ := binary.Append(nil, binary.BigEndian, s.shelfHead) // Both are of fixed size.
 	value, _ = binary.Append(value, binary.BigEndian, stamps)
 	return value
+}
+
+// HasOtherCall reports whether a shelf of calls has a stamp with the stem of a name, for another request. One stem has one shelf.
+func (s Shelf) HasOtherCall(name uint64) bool {
+	return slices.ContainsFunc(s.stamps, func(stamp Stamp) bool {
+		return stamp.Name != name && index.CallStem(stamp.Name) == index.CallStem(name)
+	})
 }

@@ -32,6 +32,9 @@ var ErrFilingOvertaken = fail.New(http.StatusGatewayTimeout, "outcome_unknown",
 func (r *Repeats) name(call Call, command index.Command) error {
 	key, _ := call.Origin.Named()
 	name := index.Name(command)
+	if r.isNameTaken(key, command) {
+		return fail.ErrNameTaken
+	}
 	if flight, ok := command.(*index.Commit); ok && name == nil && key != "" {
 		flight.Call = r.changeName(key)
 	}
@@ -50,6 +53,18 @@ func (r *Repeats) name(call Call, command index.Command) error {
 		return err
 	}
 	return nil
+}
+
+// isNameTaken reports whether another request has been carried out under the name that a client gave this one.
+func (r *Repeats) isNameTaken(key string, command index.Command) bool {
+	if !secret.CoversRequest(key) {
+		return false
+	}
+	if r.index.IsNameTaken(r.id, r.secret.CallName(key), command) {
+		return true
+	}
+	change := r.changeName(key)
+	return r.index.IsNameTaken(r.id, change, command) || r.index.IsNameTaken(index.FilingsOf(r.id), change, command)
 }
 
 // Recall returns the verdict on an earlier try of a request's call, or nil.

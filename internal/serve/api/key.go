@@ -90,6 +90,14 @@ func (c *Call) isNamedByKey() bool {
 	return !c.route.Basisless && c.route.Access != Public && c.route.BookUse != ReportsPosition
 }
 
+// coversRequest reports whether a write's Airpact-Call may name no other request. A report's time tells it apart already.
+func (c *Call) coversRequest(o *attempts.Origin) bool {
+	if o.Call == "" || c.route.Basisless || c.route.BookUse == ReportsPosition {
+		return false
+	}
+	return c.server.config.Index.NamesCoverRequests(cmp.Or(o.Repeats, o.Basis))
+}
+
 // tellApart makes a request's body a part of its call's name. A client that uses
 // one key for two different requests would otherwise be told that the second was done.
 func (c *Call) tellApart(ctx context.Context) {

@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/provider/writes"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -45,6 +46,9 @@ func (c *Call) handle(ctx context.Context) error {
 	}
 	ctx = attempts.WithOrigin(ctx, origin)
 	if c.isNamedByKey() {
+		c.tellApart(ctx)
+	} else if c.coversRequest(&origin) {
+		attempts.Qualify(ctx, secret.RequestFollows)
 		c.tellApart(ctx)
 	}
 	if c.route.Lasting { // Its work outlives ctx.
