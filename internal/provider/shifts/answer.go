@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/access"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -31,15 +32,45 @@ func (t *try) answer(ctx context.Context, name string, members []*member, unname
 		}
 	}
 	answer := t.describe(name, members, unnamed)
-	answer.Assurance, err = t.tell(ctx, done)
+	if answer.Assurance, err = t.tell(ctx, done, answer); err == nil && answer.Assurance != client.Certified {
+		err = t.noteKept(ctx, members)
+	}
 	return answer, err
+}
+
+// noteKept has the book record each flight that was kept. An earlier try may have moved it on the branch of a fork that will win.
+func (t *try) noteKept(ctx context.Context, members []*member) error {
+	var all errgroup.Group
+	all.SetLimit(records.BatchRecords)
+	shared := admission.Computing(ctx)
+	for _, m := range members {
+		if e := t.index.Get(m.ID); e != nil && !m.verdict.Outcome.OK() {
+			all.Go(func() error { return t.lineage.RecordRefusal(shared, e, cmp.Or(m.judgedAt, t.head.Turn)) })
+		}
+	}
+	return all.Wait()
+}
+
+// reviewKept corrects what a saved answer says of each flight that has turned out to be moved after all.
+func (t *try) reviewKept(ctx context.Context, kept []client.KeptFlight) error {
+	for i, said := range kept {
+		admission.Of(ctx).Yield()
+		id, err := t.flights.ID(ctx, access.Caller{Operator: cmp.Or(said.Operator, t.caller.Operator)}, said.ID)
+		if err != nil {
+			return err
+		}
+		if e := t.index.Get(id); e != nil && e.ShiftedIn == t.head.Mark {
+			kept[i] = t.describeKept(&member{chosen: chosen{Operator: said.Operator, Flight: said.ID}, verdict: wasUndone})
+		}
+	}
+	return nil
 }
 
 func (t *try) describe(name string, members []*member, unnamed []string) *client.Shift {
 	answer := &client.Shift{ID: name, Unnamed: unnamed}
 	for _, m := range members {
 		if m.verdict.Outcome.OK() {
-			answer.Done = append(answer.Done, m.describeDone())
+			answer.Done = append(answer.Done, t.describeDone(m))
 		} else {
 			answer.Kept = append(answer.Kept, t.describeKept(m))
 		}
@@ -51,6 +82,9 @@ func (t *try) describe(name string, members []*member, unnamed []string) *client
 func (t *try) answerAgain(ctx context.Context, answer *client.Shift) (_ *client.Shift, err error) {
 	if answer.Repeated = true; answer.Assurance == client.Certified {
 		return answer, nil
+	}
+	if err := t.reviewKept(ctx, answer.Kept); err != nil {
+		return nil, err
 	}
 	var standing []*index.Entry
 	said := answer.Done
@@ -72,7 +106,7 @@ func (t *try) answerAgain(ctx context.Context, answer *client.Shift) (_ *client.
 	slices.SortFunc(answer.Kept, func(a, b client.KeptFlight) int {
 		return cmp.Or(cmp.Compare(a.Operator, b.Operator), cmp.Compare(a.ID, b.ID))
 	})
-	if answer.Assurance, err = t.tell(ctx, standing); err != nil {
+	if answer.Assurance, err = t.tell(ctx, standing, answer); err != nil {
 		return nil, err
 	}
 	return answer, nil
@@ -89,8 +123,8 @@ func (t *try) belies(e *index.Entry, isUndone bool, said client.ShiftedFlight) b
 	return isUndone || e.Token.String() == said.Replaced || e.ActivatedWith.String() == said.Replaced
 }
 
-// tell returns the assurance of some versions of flights, once the book knows of all that could yet be undone.
-func (t *try) tell(ctx context.Context, versions []*index.Entry) (assurance string, err error) {
+// tell returns the assurance of an answer, once the book knows of all the versions in it that could yet be undone.
+func (t *try) tell(ctx context.Context, versions []*index.Entry, answer *client.Shift) (assurance string, err error) {
 	var all errgroup.Group
 	var uncertified atomic.Bool
 	all.SetLimit(records.BatchRecords)
@@ -109,16 +143,23 @@ func (t *try) tell(ctx context.Context, versions []*index.Entry) (assurance stri
 		})
 	}
 	err = all.Wait()
-	return client.AssuranceOf(!uncertified.Load()), err
+	certified := !uncertified.Load()
+	if err == nil && certified && (len(answer.Kept) > 0 || len(answer.Done) == 0) { // No version vouches for what stayed.
+		certified, err = t.lineage.CertifiedSoFar(ctx, t.call)
+	}
+	return client.AssuranceOf(certified), err
 }
 
-func (m *member) describeDone() client.ShiftedFlight {
+func (t *try) describeDone(m *member) client.ShiftedFlight {
 	e := m.verdict.Entry
 	start, _ := e.Plan.Span()
 	done := client.ShiftedFlight{
 		Operator: m.Operator, ID: m.Flight, Reservation: e.ID.String(), Replaced: m.Token.String(), Token: e.Token.String(),
 		Start: time.UnixMicro(start).UTC(), DelayS: float64(e.Delay) / 1e6, MovedS: float64(e.Delay-m.Delay) / 1e6,
 		Cancelled: e.State == index.Cancelled,
+	}
+	if m.Again && !done.Cancelled { // It was chosen after it had moved.
+		done.Replaced, done.MovedS = "", float64(t.ByUS)/1e6
 	}
 	if e.Token != m.Token { // It may have been activated since an earlier try moved it.
 		done.Token = cmp.Or(e.ActivatedWith, e.Token).String()

@@ -47,11 +47,14 @@ type member struct {
 	chosen
 	// entry is the version that is to move, if a command is needed.
 	entry *index.Entry
-	// verdict is the latest.
-	verdict *index.Verdict
+	// verdict is the latest, and judgedAt the Seq of its command, if it had one.
+	verdict  *index.Verdict
+	judgedAt uint64
 	// yields says that it was blocked, and is now to be cancelled or to look for a later slot. from is the least delay that may be clear.
 	yields bool
 	from   int64
+	// learnt is the key of a member that is choosy.
+	learnt []index.Token
 }
 
 var wasUndone = &index.Verdict{Outcome: index.WrongState, Reason: "the pool has undone the last change to this flight; read it, and change it by itself"}
@@ -91,6 +94,8 @@ func (t *try) muster(ctx context.Context, set []chosen) (members, open []*member
 func (t *try) foregone(c chosen, e *index.Entry, isUndone bool) *index.Verdict {
 	isOthers := c.Operator != "" && c.Operator != t.caller.Operator
 	switch {
+	case c.Again && t.WindowUS > 0 && !e.State.Closed(): // Even if it has moved, nothing says how far.
+		return recordLost
 	case t.head.HasDone(e), t.CancelBlocked && e.State == index.Cancelled && e.Token == c.Token && !c.WasClosed:
 		return &index.Verdict{Outcome: index.Repeated, Entry: e}
 	case e.State.Closed():
@@ -220,7 +225,10 @@ func (t *try) round(ctx context.Context, members []*member) error {
 			return replica.ErrUnknown
 		}
 		for k, m := range batch {
-			m.verdict = v.Shifted[k]
+			m.verdict, m.judgedAt = v.Shifted[k], v.Seq
+			if err := m.learn(t.index.Reader(admission.Computing(ctx))); err != nil {
+				return err
+			}
 			if m.verdict.Outcome == index.Done && !m.verdict.Entry.State.Closed() { // Its timeline keeps the new plan.
 				t.usage.CountFiled(ctx, t.caller, m.verdict, nil, nil, 0)
 			}
@@ -283,7 +291,7 @@ func (t *try) command(reader *index.Reader, basis uint64, batch []*member) (_ *i
 		if command.By != 0 {
 			change := command.Change(m.entry)
 			change.OutOfLine = flight.OutOfLine
-			if flight.Key, err = reader.Key(change); err != nil {
+			if flight.Key, err = m.keyFor(reader, change); err != nil {
 				return nil, err
 			}
 			flight.Work, flight.Seal, flight.EndHash = index.ShiftWork(m.entry.Plan), m.entry.Seal, t.writes.EndHash(m.entry, command.Basis)

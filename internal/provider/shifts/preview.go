@@ -103,7 +103,11 @@ func (t *try) foreseeAlone(ctx context.Context, m *member, going map[index.ID]*m
 	if err != nil {
 		return nil, err
 	}
-	blockers := slices.DeleteFunc(v.Conflicts, func(e *index.Entry) bool {
+	spared, err := m.mustSpare(reader, v.Outranks)
+	if err != nil {
+		return nil, err
+	}
+	blockers := slices.DeleteFunc(slices.Concat(v.Conflicts, spared), func(e *index.Entry) bool {
 		if other := going[e.ID]; other != nil {
 			ahead = append(ahead, other)
 			return true

@@ -290,7 +290,9 @@ func TestARepeatMovesNothingTwiceThoughTheBookHasLostItsRecord(t *testing.T) {
 		r := shifts.Request{Filter: wholeDay, ByUS: minute}
 		w.shift("squall", r)
 		require.NoError(w, w.b.Book.Do(w.request(), book.Txn{DeleteRanges: []book.Range{book.Prefix(records.NoteKey("shift"))}}))
-		require.Len(w, w.shift("squall", r).Done, 2)
+		again := w.shift("squall", r)
+		require.Len(w, again.Done, 2)
+		require.Equal(w, []any{60.0, ""}, []any{again.Done[0].MovedS, again.Done[0].Replaced})
 		require.Equal(w, minute, w.read("f000").Entry.Delay)
 	})
 }

@@ -40,11 +40,20 @@ func (h Lineage) Ended() bool { return h.k.resets.Load() != h.resets }
 // Certified reports whether an entry that was seen in this lineage is certified. If the call
 // demands that, it waits. Every error leaves the outcome of a write unknown.
 func (h Lineage) Certified(ctx context.Context, call writes.Call, e *index.Entry) (bool, error) {
-	certified := h.k.IsCertified(e)
+	return h.certifiedAt(ctx, call, records.DecidedAt(e))
+}
+
+// CertifiedSoFar is Certified for all that has been seen in this lineage, even verdicts that changed nothing.
+func (h Lineage) CertifiedSoFar(ctx context.Context, call writes.Call) (bool, error) {
+	return h.certifiedAt(ctx, call, h.k.index.Cursor()+1)
+}
+
+func (h Lineage) certifiedAt(ctx context.Context, call writes.Call, cursor uint64) (bool, error) {
+	certified := h.k.log.IsCertified(cursor)
 	if !certified && (call.Certified || h.k.index.Charter().CertifiedOnly) {
 		admission.Of(ctx).StepAside()
 		defer admission.Of(ctx).Count(admission.Behind, time.Now())
-		if h.k.log.AwaitCertified(ctx, records.DecidedAt(e)) != nil {
+		if h.k.log.AwaitCertified(ctx, cursor) != nil {
 			return false, fail.New(http.StatusGatewayTimeout, "outcome_unknown",
 				"only a bare majority holds this so far; repeat the request to learn whether it has been certified")
 		}

@@ -156,7 +156,7 @@ func (c *Shift) Change(e *Entry) *Commit {
 	window := min(c.Window, longestWindow(e.Plan))
 	return &Commit{
 		ID: e.ID, Source: FromFlight, Basis: c.Basis, IfMatch: e.Token, Priority: e.Priority, Plan: e.Plan.Shift(c.By),
-		AnswerBy: c.AnswerBy, Window: window, From: min(c.From, window),
+		AnswerBy: c.AnswerBy, Window: window, From: min(c.From, window), OutranksFreely: e.OutranksFreely,
 	}
 }
 
