@@ -27,4 +27,4 @@ An import with a made-up `If-Match` counted as a loser. It added its zones and f
 
 Editions only rise, so a name that is no lower number was never one, and that import now changes nothing. A loser's answer begins with the sky that it closed, and names the zones. Deleting the rule would bring back the bug above. A made-up lower number cannot be told from an old edition, since the index keeps only the last; check digits in an edition would tell, but change what every authority has stored, and were not tried.
 
-**Tests.** `TestAnImportThatNamesWhatWasNeverAnEditionChangesNothing` and `TestALosersAnswerBeginsWithTheZonesThatItHasAdded`. Both fail with their rule taken out. `TestAMadeUpEarlierEditionIsToldWhatItHasClosed` sends `If-Match: 1`. The answer names the zones first, and says only that it may have lost a race. Sent again, it adds nothing and says so.
+**Tests.** `TestAnImportThatNamesWhatWasNeverAnEditionChangesNothing` and `TestALosersAnswerBeginsWithTheZonesThatItHasAdded`. Both fail with their rule taken out. `TestBeforeTheGateAMadeUpEarlierEditionIsToldWhatItHasClosed` sends `If-Match: 1`, which [version 7 can tell from an edition](refused-import-closes-sky.md). The answer names the zones first, and says only that it may have lost a race. Sent again, it adds nothing and says so.

@@ -62,3 +62,6 @@ func (c Cursor) FollowsTheSame(other Cursor) bool { return c.following == other.
 func (c Cursor) position() index.Position {
 	return index.Position{Cursor: c.place/2 + c.place%2, History: c.lineage}
 }
+
+// Changes returns the index's own cursor at this place.
+func (c Cursor) Changes() uint64 { return c.position().Cursor }

@@ -9,10 +9,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -133,16 +133,16 @@ func (d *difference) opened() (zones int) {
 }
 
 // checkEdition refuses to change or lift a zone, unless the caller has named the edition in force.
-func (d *difference) checkEdition(named string) error {
+func (m *Import) checkEdition(d *difference) error {
 	opened := d.opened()
-	if name, err := strconv.ParseUint(named, 10, 64); opened == 0 || err == nil && d.from.Is(name) {
+	if seq, _, ok := index.ParseEdition(m.authority, m.set, m.replaces); opened == 0 || ok && d.from.Is(seq) {
 		return nil
 	}
-	return wrongEdition(named, "", fmt.Sprintf("this would change or lift %d of the set's zones and add %d, and has done none of that", opened, len(d.changes)-opened))
+	return wrongEdition(m.replaces, "", fmt.Sprintf("this would change or lift %d of the set's zones and add %d, and has done none of that", opened, len(d.changes)-opened))
 }
 
 // wrongEdition is the answer to an import that has not named the edition in force. first comes before that reason, and what after it.
-func wrongEdition(named, first, what string) error {
+func wrongEdition(named, first, what string) *provider.Error {
 	what += ". A dry run lists the differences and gives the edition in force: to replace it, name it in If-Match (--if-match)"
 	if named == "" || named == "*" {
 		return failure(http.StatusPreconditionRequired, index.NeedsToken.String(), first+"no edition is named; "+what)
@@ -160,7 +160,7 @@ func (d *difference) checkDate(file *geozone.File) error {
 }
 
 // answer tells of every zone of the file, and of every zone that changes lift.
-func (d *difference) answer(changes []index.ZoneChange, edition uint64) *client.Imported {
+func (d *difference) answer(changes []index.ZoneChange, edition string) *client.Imported {
 	zones, places := append([]client.ImportedZone{}, d.told...), make(map[string]int, len(d.told))
 	for i, zone := range zones {
 		places[zone.Restriction] = i
@@ -174,7 +174,7 @@ func (d *difference) answer(changes []index.ZoneChange, edition uint64) *client.
 		}
 	}
 	slices.SortStableFunc(zones, func(a, b client.ImportedZone) int { return strings.Compare(a.Zone, b.Zone) })
-	return &client.Imported{Zones: zones, Edition: strconv.FormatUint(edition, 10)}
+	return &client.Imported{Zones: zones, Edition: edition}
 }
 
 func wordFor(c index.ZoneChange) string {

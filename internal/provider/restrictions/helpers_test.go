@@ -3,7 +3,6 @@ package restrictions_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -86,7 +85,8 @@ func (w world) file(e edition) *geozone.File {
 
 // inForce names the present edition of the set "land".
 func inForce(n *providertest.Node) string {
-	return fmt.Sprint(n.Index.SetEdition(n.Index.Charter().Authorities[0].ID, "land").Until)
+	authority := n.Index.Charter().Authorities[0].ID
+	return n.Index.EditionName(authority, "land", n.Index.SetEdition(authority, "land").Until)
 }
 
 // send makes one try of an import that replaces the present edition. upload, if it is not nil, runs while the file arrives.

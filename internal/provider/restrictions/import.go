@@ -139,9 +139,9 @@ func (m *Import) Try(ctx context.Context, caller Standing, file *geozone.File) (
 	}
 	err = cmp.Or(diff.clash, diff.checkDate(file))
 	if m.replaces != "" {
-		err = cmp.Or(err, diff.checkEdition(m.replaces))
+		err = cmp.Or(err, m.checkEdition(diff))
 	}
-	return diff.answer(diff.changes, diff.from.Until), err
+	return diff.answer(diff.changes, m.index.EditionName(m.authority, m.set, diff.from.Until)), err
 }
 
 // Standing returns an import's caller as it is at that moment, or why its credential is now refused.
@@ -179,7 +179,7 @@ func (m *Import) Run(ctx context.Context, caller Standing, file *geozone.File) (
 		if err := cmp.Or(diff.clash, diff.checkDate(file)); err != nil {
 			return nil, err
 		}
-		if refusal := diff.checkEdition(m.replaces); refusal != nil {
+		if refusal := m.checkEdition(diff); refusal != nil {
 			if !m.hasLostARace(diff) {
 				return nil, refusal
 			}
@@ -218,7 +218,7 @@ func (m *Import) answerSwitched(diff *difference, v *index.Verdict) (*client.Imp
 	case v.Label.Lost:
 		return nil, m.lostRace(v.Switched)
 	}
-	return diff.answer(v.Switched, v.Seq), nil
+	return diff.answer(v.Switched, m.index.EditionName(m.authority, m.set, v.Seq)), nil
 }
 
 // switchTo stages a difference, and switches to that.

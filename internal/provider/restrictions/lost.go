@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -19,7 +20,7 @@ import (
 const zonesNamed = 100
 
 // hasLostARace reports whether an import was sent for an edition that has since been replaced.
-// Editions only rise, so any name but a lower number was never one, and that import changes nothing.
+// A name that this set never had changes nothing. Before version 7 any lower number may have been one.
 // In version 4 a sibling would answer the repeat of a loser with 200, so there a loser changes nothing.
 func (m *Import) hasLostARace(diff *difference) bool {
 	if m.index.PoolVersion() < 5 {
@@ -28,8 +29,9 @@ func (m *Import) hasLostARace(diff *difference) bool {
 	if m.replaces == "" || m.replaces == "*" {
 		return !diff.from.Is(m.found) // It was overtaken on its way.
 	}
-	named, err := strconv.ParseUint(m.replaces, 10, 64)
-	return err == nil && named < diff.from.Since
+	named, isChecked, ok := index.ParseEdition(m.authority, m.set, m.replaces)
+	mayHaveBeenGiven := isChecked || m.index.PoolVersion() < 7
+	return ok && mayHaveBeenGiven && named < diff.from.Since
 }
 
 // onlyClosing returns the difference that closes all the sky that whole does, and changes and lifts no zone.
@@ -74,7 +76,7 @@ func (m *Import) beside(zone *index.Stage, byName map[string]*index.Entry) *inde
 }
 
 // lostRace is the answer to an import that has lost a race. A refusal is
-// taken to have changed nothing, so this one begins with the zones that it has added.
+// taken to have changed nothing, so this one has a code of its own, and begins with the zones that it has added.
 func (m *Import) lostRace(added []index.ZoneChange) error {
 	var names []string
 	for _, zone := range added[:min(len(added), zonesNamed)] {
@@ -84,5 +86,7 @@ func (m *Import) lostRace(added []index.ZoneChange) error {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
 	first := fmt.Sprintf("this import has CLOSED SKY, by adding %d of its zones: %s. It has changed and lifted none, since ", len(added), strings.Join(names, ", "))
-	return wrongEdition(m.replaces, first, "it may have lost a race against another change of the set, so all the sky of its file is closed")
+	refusal := wrongEdition(m.replaces, first, "it may have lost a race against another change of the set, so all the sky of its file is closed")
+	refusal.Code = client.CodeZonesAdded
+	return refusal
 }

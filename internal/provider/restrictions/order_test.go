@@ -3,6 +3,7 @@ package restrictions_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -234,16 +237,30 @@ func TestAnImportThatNamesWhatWasNeverAnEditionChangesNothing(t *testing.T) {
 	})
 }
 
+func TestAnImportThatNamesAMadeUpEarlierEditionChangesNothing(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		w.imports(first)
+		anotherSets := w.near.Index.EditionName(w.near.Index.Charter().Authorities[0].ID, "sea", 1)
+		for _, named := range []string{"1", "1-000000", anotherSets} {
+			w.fails(http.StatusPreconditionFailed, errorOf(sendFor(w.plain(), w.near, named, w.file(newer), nil)))
+			w.holds(first)
+		}
+	})
+}
+
 func TestALosersAnswerBeginsWithTheZonesThatItHasAdded(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		w.imports(first)
 		err := w.afterARace(w.plain(), older, newer, false)
+		refusal, _ := errors.AsType[*provider.Error](err)
+		require.Equal(w, client.CodeZonesAdded, refusal.Code)
 		require.Regexp(w, `^this import has CLOSED SKY, by adding 2 of its zones: land/(b~2, land/stadium|stadium, land/b~2)\.`, err.Error())
 	})
 }
 
-func TestAMadeUpEarlierEditionIsToldWhatItHasClosed(t *testing.T) {
-	inPool(t, options{}, func(w world) {
+// Editions have check digits only from version 7.
+func TestBeforeTheGateAMadeUpEarlierEditionIsToldWhatItHasClosed(t *testing.T) {
+	inPool(t, options{Charter: func(c *charter.Charter) { c.SetInForce(6) }}, func(w world) {
 		w.imports(first)
 		send := func() error { return errorOf(sendFor(w.plain(), w.near, "1", w.file(newer), nil)) }
 		err := send()

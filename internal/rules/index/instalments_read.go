@@ -3,7 +3,8 @@ package index
 // This file shows a query one whole edition of geozones, while a large one is being written (instalments.go).
 //
 // While it closes sky, a query that meets nothing which it has written has found just the old edition.
-// Any other waits. While it opens sky, the new edition is all there, and a query leaves out the rest.
+// Any other waits. While it opens sky, a query that meets nothing which it has yet to remove has found just
+// the new edition. Any other waits too. If it left those out, a stream from its cursor would remove what it had never shown.
 
 import (
 	"context"
@@ -32,32 +33,12 @@ func (s *state) showSwitching() {
 
 // Awaits reports whether a query that has found e must wait.
 func (h *Switching) Awaits(e *Entry) bool {
-	for _, w := range h.editions {
-		if w.chore == closing && e.Cursor > w.after && (w.holds(e) || w.isCover(e)) {
-			return true
-		}
-	}
-	return false
-}
-
-// closesSky is for a query that cannot tell what it has found on other pages.
-func (h *Switching) closesSky() bool {
-	for _, w := range h.editions {
+	return slices.ContainsFunc(h.editions, func(w *instalments) bool {
 		if w.chore == closing {
-			return true
+			return e.Cursor > w.after && (w.holds(e) || w.isCover(e))
 		}
-	}
-	return false
-}
-
-// Hides reports whether a query leaves e out.
-func (h *Switching) Hides(e *Entry) bool {
-	for _, w := range h.editions {
-		if w.chore != closing && (w.isCover(e) || w.holds(e) && isAmong(w.lifts, e.ID)) {
-			return true
-		}
-	}
-	return false
+		return w.isCover(e) || w.holds(e) && isAmong(w.lifts, e.ID)
+	})
 }
 
 // writesTo returns the instalments that are changing a set, or nil.
@@ -125,8 +106,8 @@ func (x *Index) HasInstalments(party string) bool {
 	return fromAccount(x, party, func(a *account) bool { return a.instalments != nil })
 }
 
-// HoldsUpQueries reports whether any edition is in the half for which queries wait.
-func (x *Index) HoldsUpQueries() bool { return x.state.Load().halfWritten.Load().closesSky() }
+// HoldsUpQueries reports whether any edition is half written.
+func (x *Index) HoldsUpQueries() bool { return len(x.state.Load().halfWritten.Load().editions) > 0 }
 
 // Proceeds returns a count that changes whenever a Proceed is applied.
 func (x *Index) Proceeds() uint64 { return x.state.Load().proceeds.Load() }

@@ -91,8 +91,11 @@ func TestBetweenInstalmentsEachQueryAndGrantGoesByOneWholeEdition(t *testing.T) 
 			sawOld, sawNew = sawOld || !isNew, sawNew || isNew
 		}
 		lifted, answered := p.shownAtOnce(disc(100*(2*manyZones-1), 1000, 10, 0, hour))
-		require.True(t, answered)
-		require.Equal(t, sawNew, len(lifted) == 0)
+		isLeaving := p.state.Load().accounts["a"].instalments.chore != closing && p.Get(zoneIDOf(2*manyZones-1)) != nil
+		require.Equal(t, !isLeaving, answered)
+		if answered {
+			require.Equal(t, sawNew, len(lifted) == 0)
+		}
 
 		// Each plan meets one zone of each edition, and no zone of both.
 		for _, old := range []int{0, manyZones - 1, manyZones, 2*manyZones - 1} {
@@ -105,6 +108,31 @@ func TestBetweenInstalmentsEachQueryAndGrantGoesByOneWholeEdition(t *testing.T) 
 	}
 	require.True(t, sawOld && sawNew && waited)
 	p.file("b", flight("f", disc(0, 1000, 10, 0, hour)))
+}
+
+// A stream from a query's cursor removes whatever leaves the sky, so the query must have shown all that was there.
+func TestBetweenInstalmentsAQueryLeavesNothingOutAndAScanElsewhereDoesNotWait(t *testing.T) {
+	p := newPool(t)
+	p.must(Done, "a", p.movingNorth())
+	for p.HasInstalments("a") {
+		for _, number := range []int{0, manyZones - 1, 2*manyZones - 1} {
+			area, there := disc(float64(100*number), 1000, 10, 0, hour), 0
+			entries, _ := p.All()
+			for e := range entries {
+				if geo.Overlap(plan(area), 0, e.Plan, 0) {
+					there++
+				}
+			}
+			if matches, answered := p.shownAtOnce(area); answered {
+				require.Len(t, matches, there)
+			}
+		}
+		s, elsewhere := p.state.Load(), Scan{Areas: []*geo.Plan{plan(disc(0, 9000, 10, 0, hour))}}
+		waits, err := s.scan(t.Context(), s.halfWritten.Load(), new(Page), elsewhere, 1<<20)
+		require.NoError(t, err)
+		require.False(t, waits)
+		p.must(Done, "a", &Proceed{})
+	}
 }
 
 func TestReadingsFinishAnEditionWhoseImporterHasDied(t *testing.T) {
@@ -180,7 +208,7 @@ func TestNoQuerySeesHalfOfALargeEdition(t *testing.T) {
 	defer over.Store(true)
 	for _, query := range []func(*Page) error{
 		func(page *Page) error { return p.QueryInto(t.Context(), page, area, ID{}, 1<<20) },
-		func(page *Page) error { return p.QueryAreasInto(t.Context(), page, []*geo.Plan{area}, ID{}, 1<<20) },
+		func(page *Page) error { return p.ScanInto(t.Context(), page, Scan{Areas: []*geo.Plan{area}}, 1<<20) },
 	} {
 		readers.Go(func() {
 			for page := new(Page); !over.Load() && assert.NoError(t, query(page)); {

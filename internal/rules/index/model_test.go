@@ -255,10 +255,7 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 		}
 		want = append(want, match)
 	}
-	scan := func(area *geo.Plan, after ID, most int) Page {
-		return p.state.Load().scan(new(Switching), area, after, most, &patience{ctx: context.Background()})
-	}
-	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, scan} {
+	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, p.scanned} {
 		page := query(area, ID{}, 2)
 		got := page.Matches
 		for page.Next != (ID{}) {
@@ -339,7 +336,7 @@ func TestPrepareReadsAndSnapshotsRunBesideApply(t *testing.T) {
 			c := g.commit("a", idOf(1), nil)
 			second.Check("a", c)
 			second.Query(c.Plan, ID{}, 10)
-			second.state.Load().scan(new(Switching), c.Plan, ID{}, 10, &patience{ctx: context.Background()})
+			second.scanned(c.Plan, ID{}, 10)
 			second.snapshot()
 		}
 	})
@@ -410,4 +407,10 @@ func TestQueryIsOfOneMoment(t *testing.T) {
 			require.NotSame(t, shown, later.Old)
 		}
 	}
+}
+
+// scanned answers a query without the spatial index.
+func (p pool) scanned(area *geo.Plan, after ID, most int) (page Page) {
+	require.NoError(p.t, p.ScanInto(context.Background(), &page, Scan{Areas: []*geo.Plan{area}, After: after}, most))
+	return page
 }

@@ -65,7 +65,7 @@ func (q *query) answerEach(ctx context.Context, c *Call, found *index.Page) {
 		if area != nil && c.written() < spillBytes {
 			c.ticket.Yield()
 			if cursor, err := q.search(ctx, c, q.areas[i:i+1], found); err == nil {
-				c.writeCompactPage(cursor, found)
+				c.writeCompactPage(q.page, cursor, found)
 				continue
 			}
 		}
@@ -73,7 +73,7 @@ func (q *query) answerEach(ctx context.Context, c *Call, found *index.Page) {
 	}
 }
 
-func (c *Call) writeCompactPage(cursor feed.Cursor, found *index.Page) {
+func (c *Call) writeCompactPage(page queryPage, cursor feed.Cursor, found *index.Page) {
 	var room [64]byte
 	c.out = compact.AppendText(c.out, string(cursor.Append(room[:0])))
 	for i, match := range found.Matches {
@@ -86,7 +86,7 @@ func (c *Call) writeCompactPage(cursor feed.Cursor, found *index.Page) {
 		c.out = appendCompact(append(c.out, 0, 0, 0, 0), match.Entry, match.Volumes)
 		binary.LittleEndian.PutUint32(c.out[start:], uint32(len(c.out)-start-4))
 	}
-	c.out = compact.AppendText(append(c.out, 0, 0, 0, 0), nextPage(cursor, found))
+	c.out = compact.AppendText(append(c.out, 0, 0, 0, 0), page.next(c.server.config.Index, cursor, found))
 }
 
 // appendCompact appends a reservation with the listed volumes, or with all if the list is nil.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -21,7 +20,8 @@ func closing(number int) client.RestrictionRequest {
 
 // inForce names the present edition of "land".
 func (n *testNode) inForce() client.ImportOptions {
-	return client.ImportOptions{Replaces: fmt.Sprint(n.Index.SetEdition(n.Index.Charter().Authorities[0].ID, "land").Until)}
+	authority := n.Index.Charter().Authorities[0].ID
+	return client.ImportOptions{Replaces: n.Index.EditionName(authority, "land", n.Index.SetEdition(authority, "land").Until)}
 }
 
 // replaceZones is importZones for the edition that is in force as it is called.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -29,30 +28,6 @@ var foundPages = sync.Pool{New: func() any { return new(index.Page) }}
 func returnPage(found *index.Page) {
 	found.Clear()
 	foundPages.Put(found)
-}
-
-// queryPage carries the first page's cursor, since a stream from there makes up
-// for whatever changes while the later pages are read.
-type queryPage struct {
-	cursor feed.Cursor
-	after  index.ID
-}
-
-func (p queryPage) isFirst() bool { return p.after == index.ID{} }
-
-func parseQueryPage(text string) (page queryPage, err error) {
-	if text == "" {
-		return page, nil
-	}
-	cursor, id, _ := strings.Cut(text, ".")
-	page.cursor, err = feed.ParseCursor(cursor)
-	if err == nil {
-		page.after, err = index.ParseID(id)
-	}
-	if err != nil {
-		return page, errBadPage
-	}
-	return page, nil
 }
 
 // maxMoreAreas is the most areas that a query may have beside its first.
@@ -186,9 +161,9 @@ func (q *query) answer(ctx context.Context, c *Call) error {
 		return fail.ErrTooLong
 	case c.view == nil && c.namesCompact("Accept"):
 		c.beginCompact()
-		c.writeCompactPage(cursor, found)
+		c.writeCompactPage(q.page, cursor, found)
 	default:
-		c.writeMatches(cursor, found)
+		c.writeMatches(q.page, cursor, found)
 	}
 	return nil
 }
@@ -196,10 +171,10 @@ func (q *query) answer(ctx context.Context, c *Call) error {
 // search fills a page, and returns the cursor that it bears. It fails only if time runs out.
 func (q *query) search(ctx context.Context, c *Call, areas []*geo.Plan, found *index.Page) (_ feed.Cursor, err error) {
 	config := &c.server.config
-	if len(areas) == 1 {
+	if len(areas) == 1 && q.page.since == 0 {
 		err = config.Index.QueryInto(ctx, found, areas[0], q.page.after, pageVolumes)
 	} else {
-		err = config.Index.QueryAreasInto(ctx, found, areas, q.page.after, pageVolumes)
+		err = config.Index.ScanInto(ctx, found, index.Scan{Areas: areas, After: q.page.after, RestrictedSince: q.page.since}, pageVolumes)
 	}
 	if err == nil {
 		err = keepAtHeights(ctx, found, q.asked, areas, config.Terrain)
@@ -214,15 +189,7 @@ func isCostly(area *geo.Plan) bool {
 	return area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices
 }
 
-// nextPage returns what asks for the page after found, or "".
-func nextPage(cursor feed.Cursor, found *index.Page) string {
-	if found.Next == (index.ID{}) {
-		return ""
-	}
-	return string(cursor.Append(nil)) + "." + found.Next.String()
-}
-
-func (c *Call) writeMatches(cursor feed.Cursor, found *index.Page) {
+func (c *Call) writeMatches(page queryPage, cursor feed.Cursor, found *index.Page) {
 	c.begin(http.StatusOK)
 	c.out = append(cursor.Append(append(c.out, `{"cursor":"`...)), `","reservations":[`...)
 	for i, match := range found.Matches {
@@ -233,5 +200,5 @@ func (c *Call) writeMatches(cursor feed.Cursor, found *index.Page) {
 		c.item(i)
 		c.out = appendReservation(c.out, match.Entry, match.Volumes)
 	}
-	c.closePage(nextPage(cursor, found))
+	c.closePage(page.next(c.server.config.Index, cursor, found))
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -158,7 +157,7 @@ func (s *Server) importer() Handler {
 			return err
 		}
 		certified, err := lineage.AllCertified()
-		if edition, _ := strconv.ParseUint(done.Edition, 10, 64); err == nil {
+		if edition, _, _ := index.ParseEdition(set.Authority, set.Set, done.Edition); err == nil {
 			err = lineage.RawAnswers().TellImport(watched, undone.RawAnswer{Subject: set, Place: edition}, done.Zones, certified)
 		}
 		if err != nil {

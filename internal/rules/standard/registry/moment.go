@@ -123,10 +123,8 @@ func (m *Machine) search(ctx context.Context, q *probe) (f found, _ error) {
 			func(s *state) (found, error) { return s.gather(ctx, m.index, q) },
 			func(p part) bool { return ctx.Err() == nil && q.meets(p.shape) },
 		)
-		for id, r := range f {
-			if waits = waits || h.Awaits(r.Entry); h.Hides(r.Entry) {
-				delete(f, id)
-			}
+		for _, r := range f {
+			waits = waits || h.Awaits(r.Entry)
 		}
 		return waits, err
 	})
