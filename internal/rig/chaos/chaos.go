@@ -89,6 +89,8 @@ type Result struct {
 	Reversals int
 	// ShiftedQueues counts the queues of flights that were stopped, shifted both ways and cancelled.
 	ShiftedQueues int
+	// Races counts the requests that raced a ground stop, a pad or a shift.
+	Races int
 	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
 	Recalled, NoRecords int
 	// Tiers counts the answers that could have had only one tier, and ProgressShown the nodes that had to clear a flight under faults.
@@ -108,7 +110,7 @@ func (r *Result) String() string {
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("judged %d answers about bridged flights, and %d tracks", r.BridgedAnswers, r.Tracks),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
-		fmt.Sprintf("repeated %d calls that a colleague had reversed, and shifted %d queues of flights", r.Reversals, r.ShiftedQueues),
+		fmt.Sprintf("repeated %d calls that a colleague had reversed, shifted %d queues of flights, and judged %d races", r.Reversals, r.ShiftedQueues, r.Races),
 		fmt.Sprintf("%d flights took a detour and repeated their request, %d missions were read back, and %d drones took a way out", r.Detours, r.Missions, r.Exits),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
 		fmt.Sprintf("judged %d tiers, and %d times a node cleared a flight while faults were held for it", r.Tiers, r.ProgressShown),
@@ -298,6 +300,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		trusting.Go(func() { s.retrace(ctx, honest, r.journal) })
 		trusting.Go(func() { s.fetchMissions(ctx, honest, r.journal) })
 	}
+	trusting.Go(func() { s.runRaces(ctx, honest, r.journal) })
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.assure(ctx, honest, r.journal) })

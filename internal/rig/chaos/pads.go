@@ -59,7 +59,11 @@ func (s *street) pads() func(round int) obstacle {
 			filings: []view{
 				{"the list of pads", func(ctx context.Context) (bool, error) {
 					list, err := rival.unrecorded.Pads(ctx)
-					return err == nil && len(list.Pads) == 1 && list.Pads[0].FloorM == pad.FloorM, err
+					if err != nil {
+						return false, err
+					}
+					pads := slices.DeleteFunc(list.Pads, func(p client.Pad) bool { return p.Group == keptGroup }) // Those are the races'.
+					return len(pads) == 1 && pads[0].FloorM == pad.FloorM, nil
 				}},
 				{"its owner's dry run", func(ctx context.Context) (bool, error) {
 					found, err := owner.unrecorded.Check(ctx, planOf(barred))

@@ -18,6 +18,7 @@ const (
 	Yields       Rule = "priority"              // nothing is cleared into a higher priority
 	Outranking   Rule = "outranking"            // a plan that outranks others keeps to the limits of size, time and number
 	Pads         Rule = "pads"                  // a registered pad keeps out just the ordinary plans of those who are not its guests
+	Bylaws       Rule = "bylaws"                // nothing lands that an answered stop or pad forbids, and an activation shows the plan in force
 	Proved       Rule = "proved"                // a key holds every token that it must, and a refusal lists what it lacked
 	Visible      Rule = "visible"               // an answer shows all that was acknowledged before it was asked for
 	Fresh        Rule = "fresh"                 // an answer shows nothing that had been replaced or removed
