@@ -44,10 +44,10 @@ func SituationOf(ctx context.Context, p *Provider, call writes.Call, c Caller, f
 	switch {
 	case secret.SameRequest(plain, e.Fingerprint), secret.SameRequest(p.secret.WithRoutes(plain, r.Routes.Encode()), e.Fingerprint):
 		return Repeated, flying, nil
-	case flying != nil: // Its repeat must be read as its first try was.
+	case e.InAir(p.index.Present()), flying != nil && e.WasChangedInAir(): // Its repeat must be read as its first try was.
 		return InTheAir, flying, nil
 	case p.Writes.Repeats.GrantedBefore(call, id) != nil:
-		return Repeated, nil, nil
+		return Repeated, flying, nil
 	}
 	return OnTheGround, nil, nil
 }

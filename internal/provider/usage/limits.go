@@ -3,6 +3,7 @@ package usage
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/access"
@@ -69,7 +70,13 @@ func (m *Meter) RefusePlans(ctx context.Context, c access.Caller, id index.ID, p
 	if err := m.refuseOthersPads(ctx, c, id, priority, plans); err != nil {
 		return err
 	}
-	return m.RefuseSuspended(ctx, c, id)
+	if err := m.RefuseSuspended(ctx, c, id); err != nil || !c.Suspended {
+		return err
+	}
+	if slices.ContainsFunc(plans, func(p *geo.Plan) bool { return !m.index.OnlyFliesOn(m.id, id, p) }) {
+		return m.RefuseSuspended(ctx, c, index.ID{}) // A drone in the air excuses nothing after its landing.
+	}
+	return nil
 }
 
 // weighFiling returns what a filing counts for, or refuses it by what its operator holds already.

@@ -15,10 +15,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// PadGroupsOf returns a test of whether a caller may use a group's pads for a flight. A drone in the air may use any.
-func (m *Meter) PadGroupsOf(c access.Caller, id index.ID) func(group int) bool {
+// PadGroupsOf returns a test of whether a caller may use a group's pads.
+func (m *Meter) PadGroupsOf(c access.Caller) func(group int) bool {
 	return func(group int) bool {
-		if c.Provider || m.isInAir(id) {
+		if c.Provider {
 			return true
 		}
 		operator, err := m.operators.LocalOperator(c.Operator)
@@ -31,7 +31,7 @@ func (m *Meter) PadAgainst(c access.Caller, id index.ID, priority int, plan *geo
 	if priority > 0 || !m.index.HasPads() {
 		return nil
 	}
-	return m.index.OwnPadAgainst(m.id, m.PadGroupsOf(c, id), id, plan)
+	return m.index.OwnPadAgainst(m.id, m.PadGroupsOf(c), id, plan)
 }
 
 // refuseOthersPads refuses an ordinary filing if any of its plans enters a pad whose group its operator is not in.

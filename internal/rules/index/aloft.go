@@ -78,6 +78,8 @@ type Conduct struct {
 	sources sourceRecords
 	// replacedBetween are the keys of the passes between replacedKeys, the latest first.
 	replacedBetween []PassKey
+	// dueDown is zero until the plan is changed in the air: see dueDownAt.
+	dueDown int64
 
 	sightings
 }
@@ -102,7 +104,7 @@ func (c *Conduct) fields(k *codec) {
 		list(k, &c.declarations, keptDeclarations, func(name *uint64) { number(k, name) })
 		k.sketch(&c.flown)
 		k.sketch(&c.presumed)
-		list(k, &c.exits, maxExits, func(x *exit) { x.fields(k) })
+		list(k, &c.exits, exitsKept(versions.Pool(k.gated)), func(x *exit) { x.fields(k) })
 		replaced := c.replacedKeys != [2]PassKey{}
 		if k.flag(&replaced); replaced {
 			k.array(c.replacedKeys[0][:])
@@ -116,6 +118,7 @@ func (c *Conduct) fields(k *codec) {
 	if k.gated >= 7 {
 		c.sources.fields(k)
 		list(k, &c.replacedBetween, maxReplacedBetween, func(key *PassKey) { k.array(key[:]) })
+		number(k, &c.dueDown)
 	}
 }
 
@@ -250,7 +253,9 @@ func (e *Entry) dropFalseJumps(old *Entry, c *Sight) {
 // followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
 func (s *state) followNewPlan(r row, e *Entry, f *filing) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
+	dueDown := e.dueDown
 	e.Conduct = old.Conduct
+	e.dueDown = dueDown
 	if f.wayOut != nil {
 		e.exits = f.wayOut.exits()
 	}

@@ -8,7 +8,7 @@ import (
 
 // A closure leaves granted reservations alone, so a new plan may keep what the old one holds in
 // a closed region. A drone in the air cannot wait for the region to open. If its present flight
-// touches the region, it may go anywhere there, for as long as it flies on without a break.
+// touches the region, or it has strayed there, it may go anywhere there, for as long as it flies on without a break.
 //
 // A plan that can wait is delayed until the region opens, as it would be for a restriction.
 
@@ -29,23 +29,26 @@ func (f *filing) closedRegions(s *state, after int64) []string {
 
 // excuses returns, for each region, a test of whether a volume of next may be in the region while that is closed.
 func (v *survey) excuses(s *state, r *rules, next *shape) func(ordinal int) func(i int) bool {
-	old, present := s.get(v.self), s.shownPresent.Load()
-	held := func(int) bool { return false }
-	if old != nil && old.Kind == Reservation && (v.rivalry.priority >= old.Priority || old.Learned) {
-		held = holder(old.Plan, next, s.shownNow.Load())
+	if !s.goesByFooting() {
+		return v.excuses6(s, r, next)
 	}
+	l := s.newLeeway(s.get(v.self), next, v.rivalry.priority, v.rivalry.flying == nil)
 	return func(ordinal int) func(int) bool {
-		landsAt := geo.Always
-		if v.rivalry.flying != nil && r.closedAround(ordinal, old, present) {
-			if start, end := Unbroken(next.Plan, present); start <= present+2*ClockLead {
-				landsAt = end
-			}
-		}
-		return func(i int) bool {
-			start, _ := next.Plan.Times(i)
-			return start < landsAt || held(i)
-		}
+		isCaught := l.footing.MayBeUp() && (r.closedAround(ordinal, l.old, l.present) || r.holdsStray(ordinal, l.old))
+		return func(i int) bool { return isCaught && l.isBeforeLanding(i) || l.keeps(i) }
 	}
+}
+
+// holdsStray reports whether some source has a flight's drone outside its plan, and in a region.
+func (r *rules) holdsStray(ordinal int, e *Entry) bool {
+	m := geo.NewMeter(freeWork(e.Plan))
+	return slices.ContainsFunc(e.Places, func(p *Place) bool {
+		if !p.Course.Astray() || p.remote {
+			return false
+		}
+		there := placeOver(p.around(nearRadiusM, nearHeightM))
+		return there != nil && r.governs(ordinal, e.Owner, there.Space, 0, m) && !m.Over()
+	})
 }
 
 // waitsOutClosures reports whether a window passes over the delays at which a region is closed. Delete it once the oldest live version is 6.
@@ -104,9 +107,6 @@ func stays(p *geo.Plan, wanted func(i int) bool) (all []geo.Extent) {
 // closedAround reports whether a region's terms keep out what is left of the flight that a drone is on.
 // One that is late or off its plan may be anywhere along it.
 func (r *rules) closedAround(ordinal int, e *Entry, present int64) bool {
-	if e == nil || !e.InAir(present) {
-		return false
-	}
 	_, landsAt := Unbroken(e.Plan, present)
 	after := present
 	if e.State != Activated || e.Overdue {

@@ -144,7 +144,7 @@ func (r *rules) checkAuthority(party, authority string) *Verdict {
 // onlyGivesBack reports whether c asks for no more than old, which may be nil, holds from now on, at no higher a priority.
 func (c *Commit) onlyGivesBack(s *state, old *Entry) bool {
 	if old == nil || old.Kind != Reservation || c.Priority > old.Priority || len(c.Alternatives) > 0 || s.former.Load() ||
-		c.Window > 0 && !old.mayHaveLeft(s.shownPresent.Load()) {
+		c.Window > 0 && !old.mayHaveLeft(s.version(), s.shownPresent.Load()) {
 		return false
 	}
 	held := holder(old.Plan, newShape(c.Plan), s.shownNow.Load())

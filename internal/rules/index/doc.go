@@ -62,7 +62,7 @@
 //
 //   - After the clearance: lifecycle.go, custody.go, giveback.go, seal.go and expiry.go.
 //   - Drones in the air: place.go, then report.go, sight.go, hearing.go, source.go, place_blocks.go and pass.go.
-//   - Take-offs, and ways out of closed sky: takeoff.go, way_out.go and way_out_room.go.
+//   - Whether a drone is up, and what that excuses: footing.go, leeway.go, takeoff.go, way_out.go and way_out_room.go.
 //   - Their states and hazards: aloft.go, then alarm.go, drawn.go, pads.go, declare.go, reach.go and redate.go.
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on
 //     searches, shares.go on alarms and expiry, and account.go and quota.go on what it holds.

@@ -137,7 +137,7 @@ func cannotWait(e *Entry, present int64) bool {
 	case e.heard != 0, !isSmall(e.Plan, first), !isDownAtStartOf(e, e.Plan):
 		return true
 	}
-	return e.landing.dated <= present-minute && e.landing.dated <= end
+	return e.landing.dated <= present-10*second && e.landing.dated <= end
 }
 
 // closingPad lists the restrictions that are now over the pad of a waiting flight whose take-off is over.

@@ -261,15 +261,6 @@ func (f *filing) parts(old *Entry) (kept, added *geo.Plan) {
 	return f.kept, f.added
 }
 
-// InAir reports whether a flight's drone may have taken off. The standard gives no positions, and
-// lets an intent on the ground go off nominal, so an intent must have been activated and have begun.
-func (e *Entry) InAir(present int64) bool {
-	if e.Source != FromStandard {
-		return e.underWay(present)
-	}
-	return e.State.Flying() && !e.Unactivated && e.began() <= present+ClockLead
-}
-
 // began is when a standard intent's flight began, or is to.
 func (e *Entry) began() int64 {
 	if e.astray != nil {

@@ -106,30 +106,12 @@ func (x *Index) MayMeetPads(party string, p *geo.Plan) bool {
 
 func noVolume(int) bool { return false }
 
-// padRights returns a test of whether volume i of next may be in a closed pad, by what old, which may be nil, was granted.
-// It may keep what it holds. A drone in the air may be late, so it may also use its pads at other times, in the next hour.
-func (s *state) padRights(old *Entry, next *shape) func(pad *Pad, i int) bool {
-	if old == nil || old.Kind != Reservation || old.State.Closed() {
-		return func(*Pad, int) bool { return false }
+// padRights returns a test of whether volume i of the plan may be in a closed pad, for the sake of old, which may be nil.
+func (f *filing) padRights(s *state, old *Entry) func(pad *Pad, i int) bool {
+	if !s.goesByFooting() {
+		return s.padRights6(old, f.survey.shape)
 	}
-	held, present := holder(old.Plan, next, s.shownNow.Load()), s.shownPresent.Load()
-	inAir, m := old.InAir(present), geo.NewMeter(2*freeWork(next.Plan))
-	heldVolume := -1 // A volume may be in many pads.
-	return func(pad *Pad, i int) bool {
-		if heldVolume == i || held(i) {
-			heldVolume = i
-			return true
-		}
-		if _, end := next.Plan.Times(i); !inAir || end > present+padGrace {
-			return false
-		}
-		for n := 0; n < old.Plan.Len() && m.Spend(pairWork); n++ {
-			if pad.meets(old.Plan, n, m) {
-				return !m.Over()
-			}
-		}
-		return false
-	}
+	return s.newLeeway(old, f.survey.shape, f.Priority, f.survey.rivalry.flying == nil).mayUse
 }
 
 // rivalsPads returns the pads that the part of the plan after a time enters with no right. If there are none, it returns those that it hems in.
@@ -140,7 +122,7 @@ func (f *filing) rivalsPads(s *state, after int64) (pads []*Pad, areHemmed bool)
 	_, old := s.own(f.party, f.ID)
 	if f.near.enters {
 		closed := func(pad *Pad) bool { return pad.isClosedTo(f.party) }
-		if pads = f.barredUnder.pads.entered(f.survey.shape.Plan, after, closed, s.padRights(old, f.survey.shape)); pads != nil {
+		if pads = f.barredUnder.pads.entered(f.survey.shape.Plan, after, closed, f.padRights(s, old)); pads != nil {
 			return pads, false
 		}
 	}
@@ -179,7 +161,7 @@ func (x *Index) OwnPadAgainst(party string, isIn func(group int) bool, id ID, p 
 	pads := s.rules.Load().pads.entered(p, s.shownNow.Load(), closed, func(pad *Pad, i int) bool {
 		if rights == nil {
 			_, old := s.own(party, id)
-			rights = s.padRights(old, newShape(p))
+			rights = s.newLeeway(old, newShape(p), 0, false).mayUse
 		}
 		return rights(pad, i)
 	})

@@ -144,8 +144,11 @@ func (f *filing) hemmedPads(s *state, old *Entry) (hemmed []*Pad) {
 		start, end := p.Span()
 		return start >= ends+waysPeriod || end+waysPeriod <= begins
 	})
-	hasRight, box := s.padRights(old, f.survey.shape), plan.BoxAround(0, plan.Len())
-	inAir := old != nil && old.Kind == Reservation && old.InAir(s.shownPresent.Load())
+	hasRight, box := f.padRights(s, old), plan.BoxAround(0, plan.Len())
+	inAir := old != nil && old.Kind == Reservation && old.inAir6(s.shownPresent.Load())
+	if s.goesByFooting() {
+		inAir = inAir && old.InAir(s.shownPresent.Load())
+	}
 	for _, pad := range f.near.lingersBy {
 		w := waysOf(pad)
 		inSight, all := w.inSight(others, box, m)

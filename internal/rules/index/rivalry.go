@@ -37,7 +37,7 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	if s.legacy.Load() {
 		next.legacy = new(legacyRivalry)
 	} else {
-		next.underWay = old.mayHaveLeft(s.shownPresent.Load())
+		next.underWay = old.mayHaveLeft(s.version(), s.shownPresent.Load())
 	}
 	isAsPlain := r.plain == plain && r.plainOverAll == next.plainOverAll
 	if r.priority == priority && isAsPlain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -163,13 +164,14 @@ func (c *Shift) Change(e *Entry) *Commit {
 // Refusal returns the verdict on a flight that the shift may not touch whatever the sky holds, as this copy sees it, or else nil.
 func (x *Index) Refusal(c *Shift, e *Entry) *Verdict {
 	s := x.state.Load()
-	return c.refusal(e, s.shownNow.Load(), s.shownPresent.Load())
+	return c.refusal(s.version(), e, s.shownNow.Load(), s.shownPresent.Load())
 }
 
-func (c *Shift) refusal(e *Entry, now, present int64) *Verdict {
+func (c *Shift) refusal(v versions.Pool, e *Entry, now, present int64) *Verdict {
 	start, end := e.Plan.Span()
+	mayLeaveUnwarned := v >= 7 && e.Footing(present) != Down // Its pilot has not asked for the shift, and may lift off before hearing of it.
 	switch {
-	case e.mayHaveLeft(present), e.hasFlown(), e.State > Activated, e.GivenBack:
+	case e.mayHaveLeft(v, present), e.hasFlown(), e.State > Activated, e.GivenBack, mayLeaveUnwarned:
 		return because(WrongState, "the flight is activated, and its drone may have taken off")
 	case c.By == 0:
 		return nil
@@ -266,7 +268,7 @@ func (t *shifting) admit(s *state) []*Verdict {
 		case !s.fence.pass(scoped(t.party, f.ID), t.Basis, s.seq, s.clock.Run):
 			v = because(Superseded, "the flight has had another verdict since this command was built")
 		default:
-			v = t.refusal(e, s.clock.Now, s.clock.Present())
+			v = t.refusal(s.version(), e, s.clock.Now, s.clock.Present())
 		}
 		switch {
 		case v != nil, t.By == 0:

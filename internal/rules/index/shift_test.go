@@ -263,14 +263,17 @@ func TestAFlightThatMovesAloneCanWaitForALaterSlot(t *testing.T) {
 
 func TestAnActivatedFlightMovesOnlyWhileItsDroneStandsOnItsPad(t *testing.T) {
 	for name, c := range map[string]struct {
-		xM       float64
-		onGround bool
-		want     string
-	}{"on its pad": {1000, true, "done"}, "at a stop": {3000, true, "wrong_state"}, "in the air": {1000, false, "wrong_state"}} {
+		xM   float64
+		said Report
+		want string
+	}{
+		"disarmed on its pad": {1000, Report{Parked: true}, "done"}, "about to lift off": {1000, Report{OnGround: true}, "wrong_state"},
+		"at a stop": {3000, Report{Parked: true}, "wrong_state"}, "in the air": {1000, Report{}, "wrong_state"},
+	} {
 		p := newPool(t)
 		f := p.fly("a", delivery())
 		p.tick(10 * second)
-		p.report(f, c.xM, 0, 10*second, c.onGround)
+		p.tell(f, c.xM, c.said)
 		require.Equal(t, []string{c.want}, outcomesOf(p.send("a", p.shift(hour, p.Get(f.ID)))), name)
 		require.NoError(t, p.Verify())
 	}

@@ -25,18 +25,21 @@ func (e *Entry) awaitsTakeOffCheck(v versions.Pool) bool {
 func (x *Index) AwaitsTakeOffCheck(e *Entry) bool { return e.awaitsTakeOffCheck(x.PoolVersion()) }
 
 // mayHaveLeft reports whether e, which may be nil, is a flight that cannot wait for a later slot.
-func (e *Entry) mayHaveLeft(present int64) bool {
-	return e.underWay(present) && !e.standsOnItsPad(present)
+func (e *Entry) mayHaveLeft(v versions.Pool, present int64) bool {
+	switch {
+	case !e.underWay(present):
+		return false
+	case !e.hasOnlyStoodOnItsPad():
+		return true
+	case v < 7:
+		return !e.saysGround6(present)
+	}
+	return e.InAir(present)
 }
 
-// standsOnItsPad reports whether a drone has only ever said `ground`, and lastly from the pad where its plan begins.
-// One that said so in time for its take-off, and has since been silent for long, may have left as planned.
-func (e *Entry) standsOnItsPad(present int64) bool {
-	if e.hasFlown() {
-		return false
-	}
-	isThere := isSmall(e.Plan, firstVolume(e.Plan)) && e.saysGroundAtPad(e.Plan, nil)
-	return isThere && e.landing.dated > min(present-LinkLife, takeOffEnds(e.Plan))
+// hasOnlyStoodOnItsPad reports whether a drone has only ever said `ground`, and lastly from the pad where its plan begins.
+func (e *Entry) hasOnlyStoodOnItsPad() bool {
+	return !e.hasFlown() && isSmall(e.Plan, firstVolume(e.Plan)) && e.saysGroundAtPad(e.Plan, nil)
 }
 
 // saysGroundAtPad reports whether the last word of e, which may be nil, is `ground` from where a plan begins.
@@ -200,7 +203,7 @@ func (c *Commit) waitsToTakeOff(s *state, old *Entry) bool {
 	if s.version() < 5 || old == nil {
 		return false
 	}
-	return c.Window > 0 && !old.mayHaveLeft(s.shownPresent.Load())
+	return c.Window > 0 && !old.mayHaveLeft(s.version(), s.shownPresent.Load())
 }
 
 // leastDelay returns the delay from which to search for the plan that r asks for.

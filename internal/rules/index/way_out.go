@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -14,8 +16,8 @@ import (
 // given that room, and later plans get the same one. So no chain of plans creeps across the closure, or stays in it.
 
 const (
-	// maxExits is how many closures a drone can be leaving at once.
-	maxExits = 8
+	// maxExits is how many closures a flight remembers leaving. Before pool version 7 it could leave no more than maxExits6.
+	maxExits, maxExits6 = 64, 8
 	// closureLead is how soon before a closure begins a drone in its space counts as inside it.
 	closureLead = 60 * second
 	// recentReport is for how long after it has come a report says where a way out begins.
@@ -25,6 +27,14 @@ const (
 	// nearPlaceM is the furthest that a report can be from the Fix of the place that stands for it.
 	nearPlaceM = driftShare*NonconformingRadiusM + heldAcrossM
 )
+
+// exitsKept is how many exits a flight remembers.
+func exitsKept(v versions.Pool) int {
+	if v < 7 {
+		return maxExits6
+	}
+	return maxExits
+}
 
 // exit is where and when a flight was first given a way out of one version of a closure.
 type exit struct {
@@ -46,7 +56,7 @@ func (r *Reader) Trapped(flight ID, last Report, age int64) *Fix {
 	if r.s.version() < 5 || e == nil || last.OnGround {
 		return nil
 	}
-	if place := e.Places.Believed(); place == nil || last.Time < place.Dated || age > recentReport {
+	if place := e.Places.of(deviceOf(last.Source)).Believed(); place == nil || last.Time < place.Dated || age > recentReport {
 		return nil
 	}
 	if !slices.ContainsFunc(r.closuresAt(flight, last, present), func(closure *Entry) bool { return r.hasComeOver(closure, e) }) {
@@ -107,6 +117,7 @@ type wayOut struct {
 	drone   Fix
 	present int64
 	meter   *geo.Meter
+	version versions.Pool
 	rooms   map[Token]*geo.Plan
 	// leaving are the closures that the plan which was judged last is let out of.
 	leaving []*Entry
@@ -117,16 +128,21 @@ func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
 	if s.version() < 5 || flight == nil {
 		return nil
 	}
-	place := flight.Places.Believed()
-	switch {
-	case place == nil, !drone.valid():
-		return nil
-	case geo.DistanceM(place.Point(), drone.Point()) > nearPlaceM:
-		return nil
-	case max(place.AltitudeM-drone.AltitudeM, drone.AltitudeM-place.AltitudeM) > driftHeightM+altitudeStepM:
+	bearsOut := func(p *Place) bool {
+		own := flight.Places
+		if s.goesByFooting() {
+			own = own.of(p.device)
+		}
+		isLevel := max(p.AltitudeM-drone.AltitudeM, drone.AltitudeM-p.AltitudeM) <= driftHeightM+altitudeStepM
+		return p == own.Believed() && isLevel && geo.DistanceM(p.Point(), drone.Point()) <= nearPlaceM
+	}
+	if !drone.valid() || !slices.ContainsFunc(flight.Places, bearsOut) {
 		return nil
 	}
-	return &wayOut{flight: flight, drone: drone, present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork), rooms: map[Token]*geo.Plan{}}
+	return &wayOut{
+		flight: flight, drone: drone, present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork),
+		version: s.version(), rooms: map[Token]*geo.Plan{},
+	}
 }
 
 func (w *wayOut) charge(s *state, party string) {
@@ -138,8 +154,13 @@ func (w *wayOut) excuse(conflicts []*Entry, next *shape, after int64) (left []*E
 	if w == nil {
 		return conflicts
 	}
+	isExcused := func(closure *Entry) bool { return len(w.leaving) < maxExits6 && w.leaves(closure, next, after) }
+	if w.version >= 7 {
+		lands := w.landingTest(next, after)
+		isExcused = func(closure *Entry) bool { return lands(closure) || w.leaves(closure, next, after) }
+	}
 	for _, e := range conflicts {
-		if len(w.leaving) < maxExits && w.leaves(e, next, after) {
+		if isExcused(e) {
 			w.leaving = append(w.leaving, e)
 		} else {
 			left = append(left, e)
@@ -148,14 +169,51 @@ func (w *wayOut) excuse(conflicts []*Entry, next *shape, after int64) (left []*E
 	return left
 }
 
+// landingTest returns a test of whether a closure traps the drone, and the plan adds nothing but the way straight down.
+// That needs no look for the closure's edges, so no number of closures refuses a landing.
+func (w *wayOut) landingTest(next *shape, after int64) func(closure *Entry) bool {
+	landsFrom := map[exit]bool{}
+	return func(closure *Entry) bool {
+		start := w.exitFrom(closure)
+		start.closure = Token{}
+		lands, isKnown := landsFrom[start]
+		if !isKnown {
+			lands = w.staysIn(start.column(after), next, after)
+			landsFrom[start] = lands
+		}
+		return lands && closure.traps(w.drone, w.present, w.meter) && !w.meter.Over()
+	}
+}
+
+// staysIn reports whether a room and the old plan hold all of a plan after a time.
+func (w *wayOut) staysIn(own []geo.Volume, next *shape, after int64) bool {
+	room := w.withOldPlan(own)
+	if room == nil || !w.meter.Spend(int(freeWork(next.Plan))) {
+		return false
+	}
+	held := holder(room, next, after)
+	for i := range next.Plan.Len() {
+		if !held(i) {
+			return false
+		}
+	}
+	return true
+}
+
+// withOldPlan returns a room with the flight's plan added, or nil if there is none.
+func (w *wayOut) withOldPlan(own []geo.Volume) *geo.Plan {
+	room, _ := geo.NewPlan(slices.Concat(own, w.flight.Plan.Volumes()))
+	if room == nil { // Together they are too many.
+		room, _ = geo.NewPlan(own)
+	}
+	w.meter.Spend(int(freeWork(w.flight.Plan)))
+	return room
+}
+
 func (w *wayOut) leaves(closure *Entry, next *shape, after int64) bool {
 	room, known := w.rooms[closure.Token]
 	if !known && !w.meter.Over() && closure.traps(w.drone, w.present, w.meter) {
-		own := w.exitFrom(closure).room(closure.Plan, after, w.meter)
-		if room, _ = geo.NewPlan(slices.Concat(own, w.flight.Plan.Volumes())); room == nil { // Together they are too many.
-			room, _ = geo.NewPlan(own)
-		}
-		w.meter.Spend(int(freeWork(w.flight.Plan)))
+		room = w.withOldPlan(w.exitFrom(closure).room(closure.Plan, after, w.meter))
 	}
 	w.rooms[closure.Token] = room
 	return room != nil && newKeeper(room, next, false).keeps(closure.Plan, w.meter).keptAfter(after) && !w.meter.Over()
@@ -170,12 +228,15 @@ func (w *wayOut) exitFrom(closure *Entry) exit {
 
 // exits returns the flight's, once the plan that was judged last is granted.
 func (w *wayOut) exits() []exit {
-	all := slices.Clone(w.flight.exits)
-	for _, closure := range w.leaving {
+	all, leaving := slices.Clone(w.flight.exits), w.leaving
+	if w.version >= 7 { // The last are kept, and a restriction outlasts a crowd of hazards.
+		leaving = slices.SortedStableFunc(slices.Values(leaving), func(a, b *Entry) int { return cmp.Compare(b.Kind, a.Kind) })
+	}
+	for _, closure := range leaving[max(0, len(leaving)-maxExits):] {
 		used := w.exitFrom(closure)
 		all = append(slices.DeleteFunc(all, func(x exit) bool { return x == used }), used)
 	}
-	return all[max(0, len(all)-maxExits):]
+	return all[max(0, len(all)-exitsKept(w.version)):]
 }
 
 // passes reports whether volume i of a plan may overlap a place. w may be nil.

@@ -109,6 +109,15 @@ func (s section) edges(c compass) (distancesM [headings]int64) {
 	return distancesM
 }
 
+// column returns the part of any room in which the drone lands, from a time on.
+func (x exit) column(from int64) []geo.Volume {
+	v := x.from.around(roomMarginM, roomAboveM)
+	if v.FloorM, v.Start, v.End = geo.MinAltitudeM, from, x.since+roomLife; v.End <= from {
+		return nil
+	}
+	return []geo.Volume{v}
+}
+
 // room returns the sky in which the drone leaves a closure or lands, from a time on. It means nothing once m is over.
 func (x exit) room(closure *geo.Plan, from int64, m *geo.Meter) []geo.Volume {
 	room, longestM := []geo.Volume{x.from.around(roomMarginM, roomAboveM)}, int64(0)

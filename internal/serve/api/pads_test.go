@@ -79,6 +79,11 @@ func TestABadPadIsRefusedByItsField(t *testing.T) {
 	require.Empty(t, list.Pads)
 }
 
+func flyingNow(v client.Volume) client.Volume {
+	v.Start = time.Now()
+	return v
+}
+
 func TestAPadsGroupKeepsOutTheProvidersOtherOperators(t *testing.T) {
 	h, ctx := newHolder(t), t.Context()
 	for number := range 2 {
@@ -102,6 +107,9 @@ func TestAPadsGroupKeepsOutTheProvidersOtherOperators(t *testing.T) {
 	require.Equal(t, "pad_closed", failure(t, 403, errOf(h.File(ctx, "g", plan(pad(1))))).Code)
 	failure(t, 403, errOf(h.Check(ctx, plan(pad(1)))))
 	require.NoError(t, errOf(h.Change(ctx, "f", h.flight.Token, plan(pad(0), pad(5)))))
+	file(t, h.Client, "far", client.FlightRequest{Volumes: []client.Volume{flyingNow(pad(50))}})
+	require.NoError(t, errOf(h.Activate(ctx, "far")))
+	require.Equal(t, "pad_closed", failure(t, 403, errOf(h.Change(ctx, "far", "*", plan(pad(1))))).Code, "though it may be in the air")
 
 	failure(t, 400, errOf(h.near.owner.ChangeOperator(ctx, "acme", client.OperatorChange{PadGroups: &[]int{0}})))
 	h.limit(t, client.OperatorSettings{PadGroups: []int{7}})
