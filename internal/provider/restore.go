@@ -51,6 +51,8 @@ func (r restorer) Unsaved() []backup.Change { return r.steps.Unsaved() }
 
 func (r restorer) HeldSteps() []book.Put { return r.Timelines.Held() }
 
+func (r restorer) HeldTracks() []book.Put { return r.Tracks.Held() }
+
 func (restorer) Descends(e, was *index.Entry) bool { return undone.Descends(e, was) }
 
 func (r restorer) FlagFlight(told, stands *index.Entry) []book.Put {

@@ -32,7 +32,7 @@ import (
 const (
 	// extraPrefix starts the keys that are in a backup only. They sort after every key of the book.
 	extraPrefix = "z"
-	// heldPrefix and the key of a step hold one that the book had yet to get.
+	// heldPrefix and the key of a step, or of a piece of a track, hold one that the book had yet to get.
 	heldPrefix = extraPrefix + "2"
 	// poolPatience is how long a backup waits for the pool, which it can do without.
 	poolPatience = time.Second
@@ -62,6 +62,8 @@ type Provider interface {
 	Unsaved() []Change
 	// HeldSteps returns the records of the timelines' steps that the book may have yet to get.
 	HeldSteps() []book.Put
+	// HeldTracks returns those of the position reports that wait in memory.
+	HeldTracks() []book.Put
 	// Descends reports whether e is the same version of a flight as was, or followed from it.
 	Descends(e, was *index.Entry) bool
 	// FlagFlight returns the records that flag a flight as undone, whose operator was told of another version than the one that stands.

@@ -19,7 +19,7 @@ type reading struct {
 	stored     *Listing
 }
 
-// beginExtras reads the index before the book's moment, for flights that leave it, and so the steps that are on their way to the book.
+// beginExtras reads the index before the book's moment, for flights that leave it, and so the steps and reports that are on their way to the book.
 // The book's barrier must come after it.
 func (k *Keeper) beginExtras(ctx context.Context) (*reading, error) {
 	reach := min(k.index.Present(), time.Now().UnixMicro()) // Either may be ahead, but seldom both.
@@ -32,11 +32,12 @@ func (k *Keeper) beginExtras(ctx context.Context) (*reading, error) {
 	}
 	r := &reading{before: List(k.index, k.id), held: map[string][]byte{}, poolIsAway: stale != nil}
 	r.before.Reach = reach
-	k.addHeld(r.held)
+	r.hold(k.provider.HeldSteps())
+	r.hold(k.provider.HeldTracks()) // Later reports are after the reach, so these are read only once.
 	return r, nil
 }
 
-// finishExtras reads both again after the book's moment, for flights that are filed or changed.
+// finishExtras reads the index and the steps again after the book's moment, for flights that are filed or changed.
 func (k *Keeper) finishExtras(ctx context.Context, r *reading) extras {
 	if !r.poolIsAway {
 		_ = k.freshen(ctx) // If the pool has just stopped, this node's copy must do.
@@ -44,7 +45,7 @@ func (k *Keeper) finishExtras(ctx context.Context, r *reading) extras {
 	committed := List(k.index, k.id)
 	committed.keepFlightsOf(r.before)
 	committed.Reach = r.before.Reach
-	k.addHeld(r.held)
+	r.hold(k.provider.HeldSteps())
 	return newExtras(committed, r.stored, r.held)
 }
 
@@ -54,16 +55,16 @@ func (k *Keeper) freshen(ctx context.Context) error {
 	return k.provider.Fresh(ctx)
 }
 
-func (k *Keeper) addHeld(into map[string][]byte) {
-	for _, step := range k.provider.HeldSteps() {
-		into[step.Key] = step.Value
+func (r *reading) hold(puts []book.Put) {
+	for _, put := range puts {
+		r.held[put.Key] = put.Value
 	}
 }
 
 // extras are a backup's records under extraPrefix.
 type extras struct {
 	committed *Listing
-	// rest has the records of the held steps and the stored listing.
+	// rest has the records of the held steps and pieces, and of the stored listing.
 	rest map[string][]byte
 }
 

@@ -165,9 +165,7 @@ func (r *restore) fill(ctx context.Context, flights *flights) error {
 		return err
 	}
 	err = r.source.Each(func(key string, value []byte) (err error) {
-		if strings.HasPrefix(key, heldPrefix+records.StepPrefix) {
-			key = key[len(heldPrefix):]
-		}
+		key = strings.TrimPrefix(key, heldPrefix)
 		keep := !strings.HasPrefix(key, extraPrefix) && !feed.IsMark(key) && !r.isOfAny(gone, key)
 		if keep {
 			value, keep, err = r.provider.Distrust(key, value)

@@ -95,7 +95,7 @@ package records
 // has an empty key, and holds the pool and provider. An earlier release's snapshot has the same form, with the
 // roster in that record.
 //
-// A backup ends with the index's entries for the provider's flights, each under z1 and its id. Then come the steps
+// A backup ends with the index's entries for the provider's flights, each under z1 and its id. Then come the steps and tracks' records
 // that the book had yet to get, each under z2 and its key. z3 holds how many successions the index has noted, if
 // any. Each of the provider's restrictions and raw reservations has its token and cursor in JSON, under z4 and its
 // id. z5 has the index's place, the provider's terms, and the time up to which the backup reaches. All of those are

@@ -79,8 +79,7 @@ func (k *Keeper) saveListened(ctx context.Context, savedMS int64, atOnce bool) {
 		goesOn, until := k.wasListening && i == len(k.heard)-1, min(savedMS, s.until)
 		isOver := !goesOn && until == s.until
 		if until > s.from && (isOver || atOnce || until-s.from >= pieceMS) {
-			from := binary.BigEndian.AppendUint64(nil, uint64(max(s.from, until-maxListenedMS)))
-			txn.Puts, s.from = append(txn.Puts, book.Put{Key: listenedKey(until) + string(from)}), until
+			txn.Puts, s.from = append(txn.Puts, vouchFor(span{s.from, until})), until
 		}
 		if !isOver {
 			rest = append(rest, s)

@@ -57,11 +57,6 @@ type held struct {
 	heard  []span
 }
 
-// Held returns pieces of all the reports that this node has in memory. A backup takes them before it reads the book.
-func (k *Keeper) Held() []book.Put {
-	return k.inMemory(k.config.Proposer.Time(), func(index.ID, span) bool { return true }).pieces
-}
-
 func (k *Keeper) inMemory(now int64, wanted func(index.ID, span) bool) (h held) {
 	var open []batch
 	k.mu.Lock()

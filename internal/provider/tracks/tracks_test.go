@@ -252,7 +252,7 @@ func TestARestoreBringsTheTrackBackAndSaysWhatIsLost(t *testing.T) {
 		var saved, lostUntil int
 		_, err := fmt.Sscanf(story[0]+story[1], "leg 0-%dlost %d-%d", &saved, new(int), &lostUntil)
 		require.NoError(w, err, story)
-		require.InDelta(w, 150-32, saved, 32, "a backup has all but the last minute")
+		require.Equal(w, 149, saved, "a backup has every report that came before it")
 		require.GreaterOrEqual(w, lostUntil, 250)
 		require.NotEmpty(w, w.flown(200, 200, 210).Lost)
 
