@@ -73,10 +73,23 @@ func (p Place) configure(dir string, config *node.Config) (known client.PoolNode
 
 // MoveNodes gives nodes new addresses, in the charter and then in their folders here.
 func (m *Member) MoveNodes(ctx context.Context, places []Place) error {
-	if _, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error { return m.relist(u, places) }); err != nil {
+	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error { return m.relist(u, places) })
+	if err != nil {
 		return err
 	}
-	return m.reconfigure(places)
+	return errors.Join(m.reconfigure(places), m.renewCopies(charters))
+}
+
+// renewCopies gives the charters to the copies of nodes' folders here. Such a copy is put over its node's own
+// after a move, and an older charter would take away the new addresses. A node that runs here keeps its own.
+func (m *Member) renewCopies(charters node.Charters) (failed error) {
+	for _, dir := range m.nodeDirs() {
+		held, unread := node.ReadCharters(dir)
+		if unread == nil && node.RunningPID(dir) == 0 && held.Present.Version < charters.Present.Version {
+			failed = errors.Join(failed, charters.Write(dir))
+		}
+	}
+	return failed
 }
 
 // SignMove is MoveNodes for a provider with no node running. It writes the signed change to a file for a rival
