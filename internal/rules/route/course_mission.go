@@ -45,47 +45,6 @@ func (c *Course) findMissionLegs(f *flight) {
 	f.state = final
 }
 
-// The commands that may set something going until another stops it.
-const (
-	setRelay, repeatRelay, setServo, repeatServo, setActuator = 181, 182, 183, 184, 187
-	triggerByDistance, triggerByInterval                      = 206, 214
-	startPictures, stopPictures                               = 2000, 2001
-)
-
-// workingLegs says of each item whether a sprayer, a camera or some other load may be at work on the way to it.
-func workingLegs(items []mission.Item) []bool {
-	working := make([]bool, len(items))
-	// Nothing says what a relay or a servo drives. One that is set in flight, and set again later, may be on in between.
-	setAt := map[[2]float64]int{}
-	var sprays, triggers, photographs, repeats, hasTakenOff bool
-	for k, it := range items {
-		working[k] = sprays || triggers || photographs || repeats
-		switch it.Command {
-		case mission.DoSprayer:
-			sprays = it.Params[0] != 0
-		case triggerByDistance, triggerByInterval:
-			triggers = it.Params[0] > 0
-		case startPictures, stopPictures:
-			photographs = it.Command == startPictures && it.Params[2] != 1
-		case repeatRelay, repeatServo:
-			repeats = true
-		case setRelay, setServo, setActuator, mission.DoWinch, mission.DoAuxFunction:
-			output := [2]float64{float64(it.Command), it.Params[0]}
-			if it.Command == setActuator { // Its first parameter is a value.
-				output[1] = 0
-			}
-			if since, isSet := setAt[output]; isSet {
-				copy(working[since:k], slices.Repeat([]bool{true}, k-since))
-			}
-			if hasTakenOff {
-				setAt[output] = k
-			}
-		}
-		hasTakenOff = hasTakenOff || hasPlace(&it)
-	}
-	return working
-}
-
 // addMissionLeg adds the leg to item k, which has these moves, if the aircraft flies straight there.
 func (c *Course) addMissionLeg(f *flight, m *mark, moves []move, k int, level *mission.Item) {
 	it, to := m.item, m.item.At

@@ -149,8 +149,10 @@ func TestAMiniMayCrawlWhenItIsToldToHurry(t *testing.T) {
 	fast, slow := seenAt([3]float64{0, 1000, 60}, 118), seenAt([3]float64{0, 1000, 60}, 430)
 	checkSightings(t, flownBy(68, at(12.7)), []sighting{fast, slow}, nil)
 	checkSightings(t, flownBy(68, at(12)), []sighting{fast}, []sighting{slow})
-	checkSightings(t, flownBy(77, at(12.7)), []sighting{fast}, []sighting{slow})
-	checkSightings(t, flownBy(99, at(12.7)), []sighting{fast}, []sighting{slow})
+	for _, enterprise := range []int{77, 99, 100, 103} {
+		checkSightings(t, flownBy(enterprise, at(12.7)), []sighting{fast}, []sighting{slow})
+	}
+	checkSightings(t, flownBy(999, at(12.7)), []sighting{fast, slow}, nil)
 }
 
 func TestAnM350MayCurveAStraightLine(t *testing.T) {

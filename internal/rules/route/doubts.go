@@ -17,6 +17,9 @@ import (
 // unknownStopS is what a drone in the air is allowed at a stop of unknown length.
 const unknownStopS = 900
 
+// mostIdleS is the longest delay on the ground after which ArduCopter surely goes on. It disarms after 10 s there, and its motors take time to start.
+const mostIdleS = 8
+
 // farFromGroundM is more than a low roof or a slope explains.
 const farFromGroundM = 30
 
@@ -97,7 +100,9 @@ func (f *flight) leaveStop() {
 	if !known && !f.isAtAHome(f.now) {
 		f.stops = append(slices.Clip(f.stops), place{at: f.now.at, altitude: f.stopGround()})
 	}
-	waitsForAPerson := f.disarmed || (f.may(mission.ArduPilot) && !f.delayed)
+	stopsItself := f.may(mission.ArduPilot) && f.delayedS == 0
+	idlesTooLong := f.may(mission.ArduCopter) && f.delayedS > mostIdleS
+	waitsForAPerson := f.disarmed || stopsItself || idlesTooLong
 	switch {
 	case f.request.DurationS != nil:
 		f.openEnd()

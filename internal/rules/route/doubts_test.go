@@ -40,7 +40,9 @@ func TestAStopThatWaitsForAPersonNeedsADuration(t *testing.T) {
 	}
 	require.ErrorContains(t, doubtOf(t, stopping(px4Copter, disarm)), "set duration_s")
 	require.ErrorContains(t, doubtOf(t, stopping(arduCopter, "2 211 0 0 0 0 0 0 0")), "set duration_s")
-	require.NoError(t, doubtOf(t, stopping(arduCopter, waitAMinute)))
+	require.ErrorContains(t, doubtOf(t, stopping(arduCopter, waitAMinute)), "set duration_s", "it disarms after 10 s on the ground")
+	require.NoError(t, doubtOf(t, stopping(arduCopter, "2 93 5 -1 -1 -1 0 0 0")))
+	require.NoError(t, doubtOf(t, stopping(px4Copter, waitAMinute)))
 	checkSightings(t, with(stopping(px4Copter, disarm), lasting(1200)), []sighting{offHome(0, 500, 40, 1100)}, nil)
 }
 

@@ -17,12 +17,12 @@ const footM = 0.3048
 
 // planEachReading plans a flight that has not begun, for each unit that its home's height may be in.
 func planEachReading(fresh *flight, cut slicing) (Flight, error) {
-	if fresh.mission.Flyers == 0 && fresh.request.Autopilot != "" {
+	if fresh.becomesMission() {
 		return planAsMission(fresh, cut)
 	}
 	inMetres, inFeet, m := *fresh, *fresh, *fresh.mission
 	first, err := inMetres.plan(cut)
-	if err != nil || !m.HomeMayBeInFeet || inMetres.fileHome != believed {
+	if err != nil || !m.IsTable || inMetres.fileHome != believed {
 		return first, err
 	}
 	writtenM := *m.HomeElevationM

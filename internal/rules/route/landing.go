@@ -125,7 +125,7 @@ func (f *flight) land(l landing) {
 		f.transition(true)
 	}
 	f.add(m)
-	f.landed, f.delayed, f.disarmed = true, false, false
+	f.landed, f.delayedS, f.disarmed = true, 0, false
 	f.flying, f.underWay, f.asCopter, f.lastMS, f.aheadM, f.overrunM = false, false, false, 0, 0, 0
 }
 
@@ -186,11 +186,12 @@ func aboveGroundM(altitudeM float64, l landing) float64 {
 
 // homeOrNowM returns the highest that home may be. If the route does not say, the aircraft's own altitude is the worst case.
 func (f *flight) homeOrNowM() float64 {
-	needs, homeM := f.Needs, f.homeAltitude().high
-	if len(f.Needs) > len(needs) {
-		f.Needs, homeM = needs, f.now.altitude.high
+	r := f.request
+	isInFile := r.Home == nil && f.mission.HomeElevationM != nil
+	if !isInFile && r.HomeAltitudeM == nil && r.TakeoffElevationM == nil {
+		return f.now.altitude.high
 	}
-	return homeM
+	return f.homeAltitude().high
 }
 
 // placePayload comes down until the payload touches, by at most mostM if that is not zero, and goes back up.

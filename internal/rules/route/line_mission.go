@@ -19,6 +19,9 @@ import (
 // maxPieces is the most legs into which one slope is cut.
 const maxPieces = 16
 
+// becomesMission reports whether the flight is a line that is reserved as its mission.
+func (f *flight) becomesMission() bool { return f.mission.Flyers == 0 && f.request.Autopilot != "" }
+
 // planAsMission plans a line that has not begun as the mission that it becomes.
 func planAsMission(fresh *flight, cut slicing) (Flight, error) {
 	line := *fresh
@@ -174,21 +177,24 @@ func (w *missionWriter) write(corners []corner) error {
 	}
 	if takesOff {
 		w.setHome()
-	} else {
-		w.setSpeed()
 	}
 	for k, c := range corners {
+		isFirstAloft := k == 0 || corners[k-1].onGround
 		switch {
 		case c.onGround:
 			w.touchDown(c, k > 0, k < last)
 			continue
-		case k == 0 && takesOff, k > 0 && corners[k-1].onGround:
-			w.add(mission.Item{Command: mission.NavTakeOff, Reference: c.Reference, At: c.At, AltitudeM: c.AltitudeM})
-			w.setSpeed()
-		case k > 0:
+		case !isFirstAloft:
 			w.cutSlope(corners[k-1], c)
+		case k > 0 || takesOff:
+			w.setRate(climbSpeed, w.options.ClimbMS)
+			w.add(mission.Item{Command: mission.NavTakeOff, Reference: c.Reference, At: c.At, AltitudeM: c.AltitudeM})
 		}
-		w.arrive(c)
+		if w.arrive(c); isFirstAloft { // ArduCopter can forget speeds that come any sooner.
+			w.setRate(climbSpeed, w.options.ClimbMS)
+			w.setRate(descentSpeed, w.options.DescentMS)
+			w.setSpeed(groundSpeed, w.options.SpeedMS)
+		}
 	}
 	switch end := corners[last]; {
 	case end.onGround:
@@ -200,7 +206,11 @@ func (w *missionWriter) write(corners []corner) error {
 		}
 		w.touchDown(end, true, false)
 	default:
-		w.options.Finish, w.options.DurationS = string(mission.Hover), new(max(1, math.Ceil(1e3*f.clock.high)/1e3))
+		w.options.Finish = string(mission.Hover)
+		mayDisarm := func(it mission.Item) bool { return it.Command == mission.NavDelay && it.Params[0] > mostIdleS }
+		if w.options.DurationS == nil && (w.options.Autopilot == "px4" || !slices.ContainsFunc(w.Items, mayDisarm)) {
+			w.options.DurationS = new(max(1, math.Ceil(1e3*f.clock.high)/1e3))
+		}
 	}
 	return nil
 }
@@ -214,10 +224,17 @@ func (w *missionWriter) setHome() {
 	w.Home, w.HomeElevationM = &pad.at, new(f.elevationM(pad.at, pad.altitude.middle()))
 }
 
-func (w *missionWriter) setSpeed() {
+func (w *missionWriter) setSpeed(kind float64, speedMS *float64) {
 	const sameThrottle = -1
-	if speedMS := w.options.SpeedMS; speedMS != nil {
-		w.add(mission.Item{Command: mission.DoChangeSpeed, Params: [4]float64{groundSpeed, *speedMS, sameThrottle}})
+	if speedMS != nil {
+		w.add(mission.Item{Command: mission.DoChangeSpeed, Params: [4]float64{kind, *speedMS, sameThrottle}})
+	}
+}
+
+// setRate sets one of climb or descent, if the mission is only for ArduPilot. PX4 would take it for its cruising speed.
+func (w *missionWriter) setRate(kind float64, rateMS *float64) {
+	if autopilotNamed[w.options.Autopilot] == mission.ArduPilot {
+		w.setSpeed(kind, rateMS)
 	}
 }
 

@@ -32,7 +32,7 @@ func (m *Missing) Unwrap() error {
 
 var whyNeeded = map[string]string{
 	"depart":              "the time of departure",
-	"speed_m_s":           "the aircraft flies some of the route at its own cruising speed, which no file holds",
+	"speed_m_s":           "the aircraft may fly some of the route at its own cruising speed, which no file holds; ArduCopter can forget a speed that is set before its first waypoint",
 	"hover_speed_m_s":     "a VTOL flies some legs as a copter; give its speed then",
 	"climb_m_s":           "the route, or the ground that it follows, may climb or descend steeply, and no file gives a vertical speed",
 	"duration_s":          "the aircraft loops, hovers or circles with no end, as it does after a mission that ends in the air; give the longest that the whole flight may last",

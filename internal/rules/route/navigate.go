@@ -78,6 +78,7 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 	}
 	if f.landed && !f.flying {
 		f.leaveStop()
+		f.allowOwnSpeeds()
 	}
 	if isTakeOff(it) || !f.flying {
 		f.takeOff(it)
@@ -117,7 +118,7 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 	case mission.NavLoiterForever, mission.NavLoiterTurns, mission.NavLoiterTime, mission.NavLoiterToAltitude:
 		f.loiter(it, to)
 	}
-	f.conditional, f.hangsM = false, f.woundToM
+	f.conditional, f.hangsM, f.navigating = false, f.woundToM, f.flying && !isTakeOff(it)
 }
 
 // target is placeOf, with ArduPilot's reading of an altitude of zero: the one that the aircraft has.

@@ -50,6 +50,14 @@ func (f *flight) allowOwnVerticalSpeeds() {
 	}
 }
 
+// allowOwnSpeeds allows for ArduCopter forgetting every commanded speed when it takes off again.
+func (f *flight) allowOwnSpeeds() {
+	const arduCopter = 0 // Its place among the flyers.
+	for direction, own := range f.ownSpeeds() {
+		f.speeds[arduCopter][direction] = own.with(f.speeds[arduCopter][direction])
+	}
+}
+
 // knownSpeed returns the range of every possible flyer's speed, which is NaN if any is unknown.
 func (f *flight) knownSpeed(direction int) span {
 	if f.flyers == 0 {
@@ -144,7 +152,9 @@ func (f *flight) changeSpeed(it *mission.Item) {
 			}
 		}
 		// ArduPilot obeys once the condition is met, and not at all if it reaches the next waypoint first.
-		for direction := 0; f.conditional && direction < len(old); direction++ {
+		// Several releases of ArduCopter forget a speed that comes before the first waypoint after a take-off.
+		mayBeLost := f.conditional || 1<<k == mission.ArduCopter && !f.navigating
+		for direction := 0; mayBeLost && direction < len(old); direction++ {
 			f.speeds[k][direction] = f.speeds[k][direction].with(old[direction])
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/route/fence"
 )
 
 // MAVLink's items for fences.
@@ -25,6 +26,8 @@ type Fence struct {
 	Inside bool
 }
 
+func (f Fence) isOurs() bool { return f.Inside && fence.IsOurs(f.Polygon) }
+
 // Fences returns the file's fences, but not one that WritePlan added, since WritePlan replaces that.
 func (m *Mission) Fences() ([]Fence, error) {
 	fences, err := m.planFences()
@@ -40,19 +43,20 @@ func (m *Mission) Fences() ([]Fence, error) {
 			}
 			fences = append(fences, Fence{geo.Volume{Center: *it.At, RadiusM: it.Params[0]}, it.Command == fenceCircle})
 		case fenceCorner, keepOutCorner:
-			fence := Fence{Inside: it.Command == fenceCorner}
+			drawn := Fence{Inside: it.Command == fenceCorner}
 			for _, corner := range m.Items[k:] {
-				if corner.Command != it.Command || corner.At == nil || float64(len(fence.Polygon)) >= it.Params[0] {
+				if corner.Command != it.Command || corner.At == nil || float64(len(drawn.Polygon)) >= it.Params[0] {
 					break
 				}
-				fence.Polygon = append(fence.Polygon, *corner.At)
+				drawn.Polygon = append(drawn.Polygon, *corner.At)
 			}
-			if n := len(fence.Polygon); n == 0 || float64(n) != it.Params[0] {
+			if n := len(drawn.Polygon); n == 0 || float64(n) != it.Params[0] {
 				return nil, fmt.Errorf("%s does not begin a polygon with as many corners as it says", it.Name)
 			}
-			fences, k = append(fences, fence), k+len(fence.Polygon)-1
+			fences, k = append(fences, drawn), k+len(drawn.Polygon)-1
 		}
 	}
+	fences = slices.DeleteFunc(fences, Fence.isOurs)
 	return fences, checkFences(fences)
 }
 
@@ -78,7 +82,7 @@ func (m *Mission) planFences() (fences []Fence, _ error) {
 	}
 	type shape struct {
 		Inclusion *bool
-		Airpact   bool // NoteMember
+		Airpact   bool // v0.6.0 marked its fence with this, and not in its corners.
 		Polygon   [][2]float64
 		Circle    struct {
 			Center [2]float64
@@ -102,11 +106,11 @@ func (m *Mission) planFences() (fences []Fence, _ error) {
 		if s.Inclusion == nil {
 			return nil, errors.New("one does not say whether it is to stay inside")
 		}
-		fence := Fence{geo.Volume{Center: geo.LngLat{Lng: s.Circle.Center[1], Lat: s.Circle.Center[0]}, RadiusM: s.Circle.Radius}, *s.Inclusion}
+		drawn := Fence{geo.Volume{Center: geo.LngLat{Lng: s.Circle.Center[1], Lat: s.Circle.Center[0]}, RadiusM: s.Circle.Radius}, *s.Inclusion}
 		for _, at := range s.Polygon {
-			fence.Polygon = append(fence.Polygon, geo.LngLat{Lng: at[1], Lat: at[0]})
+			drawn.Polygon = append(drawn.Polygon, geo.LngLat{Lng: at[1], Lat: at[0]})
 		}
-		fences = append(fences, fence)
+		fences = append(fences, drawn)
 	}
-	return fences, nil
+	return slices.DeleteFunc(fences, Fence.isOurs), nil
 }

@@ -15,7 +15,7 @@ func readWaypoints(text string) (*Mission, error) {
 	if err := checkRows(text); err != nil {
 		return nil, err
 	}
-	m := &Mission{Flyers: ArduPilot | PX4, Unprojected: true, HomeMayBeInFeet: true}
+	m := &Mission{Flyers: ArduPilot | PX4, Unprojected: true, IsTable: true}
 	var mark decimalMark
 	version, lines, place, lastID := "", 0, 0, -1
 	for row := range strings.Lines(text) {

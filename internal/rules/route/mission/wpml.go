@@ -28,10 +28,11 @@ const aboveStart = "relativeToStartPoint"
 // DJI Fly is reported to open a Mini 4 Pro's mission that is faster than djiFlyMostMS at djiFlyDefaultMS.
 const djiFlyMostMS, djiFlyDefaultMS = 12, 2.5
 
-// m350 is a droneEnumValue, and enterprise lists those of the aircraft that DJI Fly does not fly: the M300, M30, M3E, M350, M3D and M4E.
+// m350 is a droneEnumValue, and enterprise lists those of the aircraft that DJI Fly does not fly: the M300, M30, M3E, M350, M3D, M4E, M4D and M400.
+// Any other may be flown slowly, so a model that is missing here holds too much sky, and never too little.
 const m350 = "89"
 
-var enterprise = []string{"60", "67", "77", m350, "91", "99"}
+var enterprise = []string{"60", "67", "77", m350, "91", "99", "100", "103"}
 
 var wpmlFinishes = map[string]Finish{"goHome": Return, "noAction": Hover, "autoLand": Land, "gotoFirstWaypoint": FirstWaypoint}
 
