@@ -217,7 +217,7 @@ func New(config Config) (*Provider, error) {
 		Node: p.node, Network: config.TrackNetwork, Disk: config.TrackDisk, Folder: config.TrackFolder,
 	})
 	p.Conformity = conformity.New(conformity.Config{
-		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, MayLead: p.mayLead,
+		Proposer: p.proposer, Book: p.book, Logs: p.Pair, Flights: p.flights, Timelines: p.Timelines, MayLead: p.mayLead, BookIsOpen: p.Access.BookIsOpen,
 	})
 	p.Webhooks = webhooks.New(webhooks.Config{
 		Flights: webhookFlights{p}, OperatorOf: p.Usage.OperatorOf, News: p.News, Access: p.Access,

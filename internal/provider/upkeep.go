@@ -127,7 +127,13 @@ func (p *Provider) catchUpWatermark(ctx context.Context, lineage undone.Lineage,
 		return err
 	}
 	p.logger.Warn("the book has lost the records of some closed flights", "mark", watermark, "forgotten", forgotten)
-	return p.book.Do(ctx, records.MoveWatermark(watermark, forgotten))
+	notes, err := p.Conformity.NoteLoss()
+	if err != nil {
+		return err
+	}
+	move := records.MoveWatermark(watermark, forgotten)
+	move.Puts = append(move.Puts, notes...)
+	return p.book.Do(ctx, move)
 }
 
 // forgetter returns a duty that drops the tombstones which were archived at least a grace ago.

@@ -51,6 +51,8 @@ type Config struct {
 	Timelines *timeline.Keeper
 	// MayLead reports whether this node leads a book that is open.
 	MayLead func() bool
+	// BookIsOpen is false while a restore could drop what is written.
+	BookIsOpen func() bool
 }
 
 // Ledger adds up and reads the totals at one node. It is safe for concurrent use.
@@ -59,10 +61,13 @@ type Ledger struct {
 	index   *index.Index
 	book    *book.Book
 	records records.Store
+	outages outages
 }
 
 // New returns a Ledger, which saves nothing before Start.
-func New(c Config) *Ledger { return &Ledger{c, c.Proposer.Index, c.Book, records.Store{Book: c.Book}} }
+func New(c Config) *Ledger {
+	return &Ledger{config: c, index: c.Proposer.Index, book: c.Book, records: records.Store{Book: c.Book}}
+}
 
 // states name the parts of totals. The last is for a state that is not recorded.
 var states = [...]string{client.StateActivated, client.StateNonconforming, client.StateContingent, ""}
@@ -103,6 +108,8 @@ func (a added) replacedBy(from, until int64) book.Txn {
 
 // Start adds up each hour until ctx ends. A turn that fails is done again.
 func (l *Ledger) Start(ctx context.Context, duties *attempts.Duties) {
+	duties.Every(ctx, watchInterval, l.outageWatcher())
+	duties.Every(ctx, time.Second, func() { l.saveOutages(ctx) })
 	duties.Every(ctx, lookInterval, func() {
 		if l.config.MayLead() && l.book.PoolVersion() >= firstVersion {
 			ctx, cancel := context.WithTimeout(ctx, time.Hour)
@@ -128,6 +135,10 @@ func (l *Ledger) addUp(ctx context.Context) error {
 	case due <= a.until:
 		return nil
 	}
+	forgotten := l.index.Forgotten(l.config.Proposer.Provider)
+	if watermark, err := l.records.Watermark(); err != nil || watermark < forgotten {
+		return err // The book may have lost flights of these hours, and NoteLoss must see the hours first.
+	}
 	rows, err := l.tally(ctx, a.until, due, func() { attempts.Pause(ctx, time.Millisecond) })
 	if err != nil {
 		return err
@@ -148,6 +159,24 @@ func (l *Ledger) addUp(ctx context.Context) error {
 	return l.book.Do(ctx, a.replacedBy(a.from, due))
 }
 
+// NoteLoss returns the record, if one is due, which says that the book has lost some closed flights. Only the hours that it has added up are whole.
+func (l *Ledger) NoteLoss() ([]book.Put, error) {
+	now := l.index.Present()
+	a, err := l.readAdded(now - settle)
+	if err != nil || l.book.PoolVersion() < records.LostVersion {
+		return nil, err
+	}
+	from := a.until
+	noted, err := l.records.Lost(from, now)
+	for _, lost := range noted { // A restore has just said exactly what it lost.
+		from = max(from, lost.Until.UnixMicro())
+	}
+	if err != nil || len(noted) > 0 && now-from < leastOutage {
+		return nil, err
+	}
+	return []book.Put{records.NoteLost(from, now)}, nil
+}
+
 // Expire is given the time before which closed flights expire. It drops old totals, a day at once.
 func (l *Ledger) Expire(ctx context.Context, before int64) error {
 	from := (before - kept) / (24 * hour) * (24 * hour)
@@ -157,6 +186,9 @@ func (l *Ledger) Expire(ctx context.Context, before int64) error {
 	}
 	txn := a.replacedBy(from, max(from, a.until))
 	txn.DeleteRanges = []book.Range{{Start: totalsPrefix, End: hourKey(from)}}
+	if l.book.PoolVersion() >= outageVersion {
+		txn.DeleteRanges = append(txn.DeleteRanges, book.Range{Start: outagePrefix, End: outageKey(from)})
+	}
 	return l.book.Do(ctx, txn)
 }
 
@@ -184,6 +216,10 @@ func (l *Ledger) tally(ctx context.Context, from, until int64, rest func()) (map
 		}
 		page = next
 	}
+	outages, err := l.outagesSince(from)
+	if err != nil {
+		return nil, fail.Unavailable(fail.TheBook, err)
+	}
 	rows, read := map[row]totals{}, 0
 	for id := range flights {
 		if read++; read%32 == 0 {
@@ -192,14 +228,14 @@ func (l *Ledger) tally(ctx context.Context, from, until int64, rest func()) (map
 		if ctx.Err() != nil {
 			return nil, fail.Explain(attempts.ErrTooLate)
 		}
-		if err := l.addFlight(ctx, rows, id, from, until); err != nil {
+		if err := l.addFlight(ctx, rows, id, from, until, outages); err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
 }
 
-func (l *Ledger) addFlight(ctx context.Context, rows map[row]totals, id index.ID, from, until int64) error {
+func (l *Ledger) addFlight(ctx context.Context, rows map[row]totals, id index.ID, from, until int64, outages []outage) error {
 	e, err := l.config.Flights.Find(ctx, id)
 	if e == nil {
 		return err
@@ -216,6 +252,9 @@ func (l *Ledger) addFlight(ctx context.Context, rows map[row]totals, id index.ID
 		return fail.Unavailable(fail.TheBook, err)
 	}
 	operator := cmp.Or(named, &records.Record{}).Operator
+	for _, o := range outages {
+		spells = o.doubt(spells)
+	}
 	for _, s := range spells {
 		for at := max(s.From, from); at < s.Until; at = at/hour*hour + hour {
 			r := row{at / hour * hour, operator}

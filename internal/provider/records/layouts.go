@@ -64,6 +64,7 @@ package records
 //     in the book.
 //   - k1h, an hour's start and an operator: Microseconds activated, nonconforming, contingent and unknown, as
 //     varints. k1a has the hours that are added up.
+//   - k1o, an end and a start: Nothing. From pool version 7, the pool's log stood still in that time.
 //   - k1l, a start and an end: Nothing. The book has lost the flights of that time.
 //   - w1a: The hosts for webhooks, and unconfirmed if they came from a backup.
 //   - w1h, an operator's name, a NUL and an id: A webhook: its URL, which credential put it, and when. From pool

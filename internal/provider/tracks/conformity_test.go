@@ -3,6 +3,7 @@ package tracks_test
 // These tests are of package conformity, which needs the same flights.
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -94,5 +96,50 @@ func TestTotalsOutlastTheirFlights(t *testing.T) {
 		require.Equal(w, 1, w.records(w.a, "k1h"))
 		require.NoError(w, w.a.Conformity.Expire(w.ctx(), time.Now().AddDate(0, 0, 402).UnixMicro()))
 		require.Zero(w, w.records(w.a, "k1h"))
+	})
+}
+
+func TestAnOutageOfThePoolIsNotConformance(t *testing.T) {
+	inVersion(t, 7, func(w *world) {
+		w.fly(w.a, 10)
+		cut := func(is bool) {
+			for _, member := range w.Charter.Providers {
+				for _, n := range member.Nodes {
+					w.Node(n.Name).IndexLog.Cut(is)
+				}
+			}
+		}
+		cut(true)
+		w.wait(100 * time.Second)
+		cut(false)
+		w.wait(3 * time.Second)
+		w.end(w.a)
+		for range 2 { // The second time it is from the book alone.
+			times := w.report(w.b).Operators[0]
+			require.Less(w, times.ConformingS, 15.0)
+			require.Greater(w, times.UnknownS, 95.0)
+			w.restart()
+		}
+	})
+}
+
+func TestABookThatHasLostAClosedFlightSaysSo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var before []book.Put
+		require.NoError(w, w.a.Book.Scan(book.Range{}, func(key string, value []byte) bool {
+			before = append(before, book.Put{Key: key, Value: bytes.Clone(value)})
+			return true
+		}))
+		w.stray(20)
+		w.end(w.a)
+		w.wait(10 * time.Second)
+		require.Empty(w, w.report(w.a).Lost)
+		require.NoError(w, w.a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}, Puts: before}))
+		w.restart()
+		w.wait(5 * time.Second)
+		lost := w.report(w.a).Lost
+		require.Len(w, lost, 1)
+		require.LessOrEqual(w, w.since(lost[0].From), 0.0)
+		require.Greater(w, w.since(lost[0].Until), 20.0)
 	})
 }
