@@ -9,3 +9,5 @@
 **Fix.** It writes an ordinary answer, which is also charged to its caller's memory.
 
 **Test.** `TestTracksAndConformanceComeAsFiles`.
+
+**Why no test saw it.** None sent the parameter, and the check of nodes' logs knew only a panic that ends a node. `TestEveryDocumentedCallIsAnswered` now sends every operation, parameter and enumerated value of the OpenAPI file to a real node. Each operation and each listed value of a parameter must succeed once, but for the four operations that need a provider's key. A listed value in a body need only get a documented answer. A logged stack now fails the tests with real processes, the fault runs, the benchmarks' tests and the shared rigs of both APIs.

@@ -374,9 +374,15 @@ func (c *cluster) settle(ctx context.Context) bool {
 	return false
 }
 
-// inspect fails the run for a crash, or for an alarm that accuses a provider that has not lied.
+// inspect fails the run for a crash, for a panic that a node has outlived, or for an alarm that accuses a provider that has not lied.
 func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
+	for _, n := range c.pool.Nodes {
+		log, _ := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
+		if found := pool.PanicIn(log); found != "" {
+			c.journal.fail("crash", "%s has logged a panic: %.1000s", n.Name, found)
+		}
+	}
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
 			followsFork := alarm.Kind == "undone" || alarm.Kind == "charter" && c.mayHaveDropped(n, alarm.Message)

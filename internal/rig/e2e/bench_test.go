@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os/exec"
@@ -50,11 +51,15 @@ func bench(t *testing.T, args ...string) (result benchResult, err error) {
 
 func benchOutput(t *testing.T, args ...string) ([]byte, error) {
 	args = append([]string{"bench", "--scale", "0.01", "--duration", "2s", "--seed", "1", "--json"}, args...)
-	output, err := exec.CommandContext(patient(t), binary(t), args...).Output()
-	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // Output returns it unwrapped.
-		return nil, fmt.Errorf("%w\n%s\n%s", err, exit.Stderr, output)
+	var said bytes.Buffer
+	bench := exec.CommandContext(patient(t), binary(t), args...)
+	bench.Stderr = &said
+	output, err := bench.Output()
+	require.Empty(t, pool.PanicIn(said.Bytes()))
+	if err != nil {
+		return nil, fmt.Errorf("%w\n%s\n%s", err, &said, output)
 	}
-	return output, err
+	return output, nil
 }
 
 func TestBenchScenariosRunClean(t *testing.T) {
@@ -165,6 +170,7 @@ func TestBenchNeighboursFailNobody(t *testing.T) {
 		output, err := exec.CommandContext(patient(t), binary(t), "bench", "neighbours", "--case", name,
 			"--nodes", "1", "--scale", "0.01", "--duration", "2s", "--warm-up", "0s", "--seed", "1").CombinedOutput()
 		require.NoError(t, err, "%s", output)
+		require.Empty(t, pool.PanicIn(output))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -107,8 +106,8 @@ func (p *process) interrupt() error {
 // checkLog fails the test on a panic or a data race, and shows the log of a failed test.
 func checkLog(t testing.TB, path string) {
 	text, _ := os.ReadFile(path)
-	if at := regexp.MustCompile(`WARNING: DATA RACE|panic: |panic serving|fatal error: `).FindIndex(text); at != nil {
-		t.Errorf("%s:\n%s", path, text[at[0]:min(len(text), at[0]+5000)])
+	if found := pool.PanicIn(text); found != "" {
+		t.Errorf("%s:\n%s", path, found)
 	} else if t.Failed() {
 		t.Logf("%s ends:\n%s", path, text[max(0, len(text)-2500):])
 	}

@@ -51,11 +51,12 @@ func up(t *testing.T, dir string, args ...string) (*process, *client.Pool) {
 	return p, described
 }
 
-// forgetMarks removes what the nodes under dir keep in shared memory.
+// forgetMarks checks the logs of the nodes under dir, and removes what they keep in shared memory.
 func forgetMarks(t *testing.T, dir string) {
 	for _, pattern := range []string{"*", "*/*"} {
 		configs, _ := filepath.Glob(filepath.Join(dir, pattern, node.ConfigFile))
 		for _, config := range configs {
+			checkLog(t, filepath.Join(filepath.Dir(config), pool.LogFile))
 			require.NoError(t, node.RemoveMarks(filepath.Dir(config)))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 // parkedCount is how many calls are on the node's lists.
@@ -49,7 +50,7 @@ func TestEachCallOnAListGetsItsOwnFreshAnswerAndNoneHoldsUpAnother(t *testing.T)
 	require.NoError(t, errOf(far.owner.WithToken(revoked.Token).QueryPage(t.Context(), everywhere))) // The node now remembers the token.
 	stuck, unstick := context.WithCancel(t.Context())
 	defer unstick()
-	for path, rest := range map[string]func(){"/stuck": func() { <-stuck.Done() }, "/panic": func() { panic("a bug") }} {
+	for path, rest := range map[string]func(){"/stuck": func() { <-stuck.Done() }, "/panic": func() { panic(providertest.OnPurpose) }} {
 		far.server.Handle("POST "+path, Route{Access: Public, Parks: true, Serve: func(ctx context.Context, c *Call) error {
 			return c.AfterRound(ctx, func(context.Context, *Call) error { rest(); return nil })
 		}})

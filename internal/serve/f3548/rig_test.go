@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -145,7 +144,7 @@ func newRigWith(t *testing.T, tokens map[string]token.Source, edits ...func(*cha
 		x, err := index.New(pact)
 		require.NoError(t, err)
 		n := &testNode{rig: r, provider: id, machine: registry.New(x, id)}
-		logger := slog.New(slog.DiscardHandler)
+		logger := providertest.Logger(t)
 		n.api, r.nodes[id] = api.New(api.Config{Index: x, IndexLog: n, BookLog: n, Logger: logger}), n
 		now := func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }
 		frozen := func() time.Time { return time.UnixMicro(x.Present()) } // Only setClock moves this pool's time.
