@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/fail"
@@ -69,6 +70,9 @@ func New(c Config) *Ledger {
 	return &Ledger{config: c, index: c.Proposer.Index, book: c.Book, records: records.Store{Book: c.Book}}
 }
 
+// version goes by the pool too, since a book can stay behind that for days.
+func (l *Ledger) version() versions.Pool { return max(l.book.PoolVersion(), l.index.PoolVersion()) }
+
 // states name the parts of totals. The last is for a state that is not recorded.
 var states = [...]string{client.StateActivated, client.StateNonconforming, client.StateContingent, ""}
 
@@ -111,7 +115,7 @@ func (l *Ledger) Start(ctx context.Context, duties *attempts.Duties) {
 	duties.Every(ctx, watchInterval, l.outageWatcher())
 	duties.Every(ctx, time.Second, func() { l.saveOutages(ctx) })
 	duties.Every(ctx, lookInterval, func() {
-		if l.config.MayLead() && l.book.PoolVersion() >= firstVersion {
+		if l.config.MayLead() && l.version() >= firstVersion {
 			ctx, cancel := context.WithTimeout(ctx, time.Hour)
 			defer cancel()
 			_ = l.addUp(ctx)
@@ -163,7 +167,7 @@ func (l *Ledger) addUp(ctx context.Context) error {
 func (l *Ledger) NoteLoss() ([]book.Put, error) {
 	now := l.index.Present()
 	a, err := l.readAdded(now - settle)
-	if err != nil || l.book.PoolVersion() < records.LostVersion {
+	if err != nil || l.version() < records.LostVersion {
 		return nil, err
 	}
 	from := a.until
@@ -186,7 +190,7 @@ func (l *Ledger) Expire(ctx context.Context, before int64) error {
 	}
 	txn := a.replacedBy(from, max(from, a.until))
 	txn.DeleteRanges = []book.Range{{Start: totalsPrefix, End: hourKey(from)}}
-	if l.book.PoolVersion() >= outageVersion {
+	if l.version() >= outageVersion {
 		txn.DeleteRanges = append(txn.DeleteRanges, book.Range{Start: outagePrefix, End: outageKey(from)})
 	}
 	return l.book.Do(ctx, txn)

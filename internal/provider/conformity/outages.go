@@ -65,7 +65,7 @@ func (l *Ledger) outageWatcher() func() {
 
 func (l *Ledger) saveOutages(ctx context.Context) {
 	seen := l.outages.list()
-	if len(seen) == 0 || l.book.PoolVersion() < outageVersion || !l.config.BookIsOpen() {
+	if len(seen) == 0 || l.version() < outageVersion || !l.config.BookIsOpen() {
 		return
 	}
 	var txn book.Txn

@@ -58,8 +58,13 @@ func (k *Keeper) Flush(ctx context.Context) {
 	k.save(ctx, true)
 }
 
+// keepsTracks goes by the pool too, since a book can stay behind that for days. A sibling that lacks the version then only stores the records.
+func (k *Keeper) keepsTracks() bool {
+	return max(k.book.PoolVersion(), k.config.Proposer.Index.PoolVersion()) >= firstVersion
+}
+
 func (k *Keeper) mayWrite() bool {
-	return k.book.PoolVersion() >= firstVersion && k.book.Available() == nil && k.config.BookIsOpen()
+	return k.keepsTracks() && k.book.Available() == nil && k.config.BookIsOpen()
 }
 
 // beginSaving waits for any other turn of saving. It returns false if ctx ends first.
@@ -84,7 +89,7 @@ func (k *Keeper) save(ctx context.Context, all bool) {
 	k.listen()
 	now := k.config.Proposer.Time() / 1000
 	openMS := k.sealDue(all)
-	if k.book.PoolVersion() < firstVersion {
+	if !k.keepsTracks() {
 		k.drop(len(k.unsaved))
 	}
 	if !k.mayWrite() || k.savePieces(ctx, all || k.book.IsLeader()) != nil {

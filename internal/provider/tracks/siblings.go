@@ -42,7 +42,7 @@ func (k *Keeper) ask(ctx context.Context) (done bool) {
 	if k.config.Logs.Writable() != nil || k.book.Barrier(ctx) != nil {
 		return false
 	}
-	if k.book.PoolVersion() < firstVersion {
+	if !k.keepsTracks() {
 		return true
 	}
 	return k.mayWrite() && k.book.Do(ctx, book.Txn{Deletes: []string{askKey}}) == nil

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/provider/reports"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -39,8 +40,13 @@ func inWorld(t *testing.T, test func(w *world)) { inVersion(t, 6, test) }
 func inVersion(t *testing.T, version versions.Pool, test func(w *world)) { inPool(t, version, 2, test) }
 
 func inPool(t *testing.T, version versions.Pool, nodes int, test func(w *world)) {
+	with(t, providertest.Options{Nodes: nodes, BookVersion: version}, test)
+}
+
+func with(t *testing.T, options providertest.Options, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, Pool: providertest.New(t, providertest.Options{Nodes: nodes, BookVersion: version, Retention: 10 * time.Minute})}
+		options.Retention = 10 * time.Minute
+		w := &world{T: t, Pool: providertest.New(t, options)}
 		w.a, w.b = w.Node("alpha-1"), w.Node("alpha-2")
 		w.wait(3500 * time.Millisecond)
 		w.start = time.Now()
@@ -263,8 +269,19 @@ func TestARestoreBringsTheTrackBackAndSaysWhatIsLost(t *testing.T) {
 	})
 }
 
-func TestNothingIsSavedBeforeTheGate(t *testing.T) {
+func TestABookThatIsBehindItsPoolKeepsTracks(t *testing.T) {
 	inVersion(t, 5, func(w *world) {
+		w.fly(w.a, 20)
+		w.end(w.a)
+		w.wait(3 * time.Minute)
+		w.restart()
+		require.Equal(w, []string{"leg 0-19"}, w.story(w.a))
+		require.Equal(w, 1, w.records(w.a, "k1a"))
+	})
+}
+
+func TestNothingIsSavedBeforeTheGate(t *testing.T) {
+	with(t, providertest.Options{Nodes: 2, BookVersion: 5, Charter: func(c *charter.Charter) { c.SetInForce(5) }}, func(w *world) {
 		w.fly(w.a, 20)
 		w.end(w.a)
 		w.wait(3 * time.Minute)

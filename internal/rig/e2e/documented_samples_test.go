@@ -179,6 +179,7 @@ func (x *specimens) set(body object, path []string, value any) {
 	if len(path) == 1 {
 		body[name] = value
 		switch {
+		case body["before"] != nil: // It has its route's heights.
 		case name == "above" && value == "takeoff":
 			body["takeoff_elevation_m"] = 400
 		case name == "above":
@@ -191,7 +192,7 @@ func (x *specimens) set(body object, path []string, value any) {
 		}
 		return
 	}
-	if name == "route" && path[1] == "finish" { // Only a mission that ends in the air has that.
+	if name == "route" && (path[1] == "finish" || path[1] == "via") { // Those need a mission, and one that ends in the air.
 		body[name] = x.mission(false)
 		delete(body, "volumes")
 	}
@@ -200,6 +201,8 @@ func (x *specimens) set(body object, path []string, value any) {
 		case "route":
 			body[name] = x.route()
 			delete(body, "volumes")
+		case "via":
+			body[name] = []any{object{"before": 2, "waypoints": [][]float64{append(x.spot(), 60)}}}
 		case "area":
 			body[name] = x.area()
 		case "volumes", "more_areas":
