@@ -10,4 +10,4 @@
 
 **Cost.** A newcomer's signature vouches only that two providers signed the page. Minutes that a lone founder signed are still taken by nobody.
 
-**Test.** `TestHistoryStaysProvedOnceThePoolHasGrown`.
+**Test.** `TestHistoryStaysProvedOnceThePoolHasGrown`, `TestKnownIssueALoneProvidersHistoryIsUnprovedOnceOthersJoin`.

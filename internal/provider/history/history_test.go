@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,13 +100,14 @@ func inWorldWith(t *testing.T, options providertest.Options, test func(w *world)
 
 func (w *world) start(name, dir string) *keeper {
 	k := &keeper{world: w, name: name, dir: dir}
+	n := cmp.Or(w.Node(name), w.Node(names[0])) // One that the first charter lacks shares an index.
 	k.History = history.New(history.Config{
-		Node: name, Key: providertest.Key(name + w.keySuffix), Dir: dir, Index: w.Node(name).Index, Network: k, MaxBytes: w.maxBytes,
+		Node: name, Key: providertest.Key(name + w.keySuffix), Dir: dir, Index: n.Index, Network: k, MaxBytes: w.maxBytes,
 		Retention: func() time.Duration { return time.Duration(w.retention.Load()) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { k.Run(ctx, w.Node(name).IndexLog.IsCertified) })
+	running.Go(func() { k.Run(ctx, n.IndexLog.IsCertified) })
 	k.stop = func() { w.keepers.CompareAndDelete(name, k); cancel(); running.Wait() }
 	w.Cleanup(k.stop)
 	w.keepers.Store(name, k)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/history"
@@ -64,5 +65,30 @@ func TestHistoryStaysProvedOnceThePoolHasGrown(t *testing.T) {
 				require.NoError(w, err)
 			}
 		}
+	})
+}
+
+func TestKnownIssueALoneProvidersHistoryIsUnprovedOnceOthersJoin(t *testing.T) {
+	inWorldWith(t, providertest.Options{Providers: 1}, func(w *world) {
+		w.keeper("bravo-1").stop()
+		w.keeper("charlie-1").stop()
+		w.file(9, 0, time.Hour)
+		w.wait(5 * time.Second)
+		at := w.now()
+		isProved := func() bool {
+			w.wait(3 * time.Minute)
+			answer, err := w.ask("alpha-1", at)
+			require.NoError(w, err)
+			return answer.Proved
+		}
+		require.True(w, isProved())
+		key := func(name string) ed25519.PublicKey { return providertest.Key(name).Public().(ed25519.PublicKey) }
+		w.amend(func(c *charter.Charter) {
+			c.Providers = append(c.Providers, charter.Provider{ID: "bravo", Name: "bravo", Key: key("bravo"), Nodes: []charter.Node{
+				{Name: "bravo-1", PeerAddr: "127.0.0.1:11", URL: "http://127.0.0.1:11", Key: key("bravo-1")},
+			}})
+		})
+		w.start("bravo-1", t.TempDir())
+		known.Issue(w, isProved(), "the newcomer takes no page on one provider's word")
 	})
 }
