@@ -62,12 +62,8 @@ func (f *flight) isSurelyAloft(during span) bool {
 	})
 }
 
-const (
-	// widestPadM is more than the diagonal of any pad.
-	widestPadM = 1500
-	// soundTrail is more than pool time trails by, once the pool has been sound for that long.
-	soundTrail = 20_000_000
-)
+// soundTrail is more than pool time trails by, once the pool has been sound for that long.
+const soundTrail = 20_000_000
 
 // hasSurelyFlown reports whether the pool had taken a report from the air by a time. It drops one that a later `ground` has overtaken.
 func (f *flight) hasSurelyFlown(by int64) bool {
@@ -205,7 +201,7 @@ func (w *worker) isOverMissedPad(n uint32, p missedPad, c *call) bool {
 	if within(w.options.Certifying, "", span{c.Sent - soundTrail, c.Done}) { // Otherwise it may trail by any amount.
 		poolTime.from = max(poolTime.from, c.Sent-soundTrail)
 	}
-	return pad.mayBePad() && slices.ContainsFunc(p.all, func(v solid) bool {
+	return slices.ContainsFunc(p.all, func(v solid) bool {
 		now := *v.volume
 		now.Start, now.End = max(poolTime.from, v.End+delay), poolTime.to+1
 		if now.Start >= now.End || !slices.Equal(pad.Outline, v.Outline) {
@@ -231,8 +227,6 @@ func (c *call) delay() int64 {
 	}
 	return c.Got.Delay
 }
-
-func (s solid) mayBePad() bool { return s.widthM() <= widestPadM }
 
 // mayHaveLanding reports whether a position can count as on a pad. The pool rounds it, and allows 100 m round the pad's box.
 func (s solid) mayHaveLanding(r *report) bool {

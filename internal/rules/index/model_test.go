@@ -150,10 +150,14 @@ func (m model) closingPad(p pool, c *Commit, whole *geo.Plan) []*Entry {
 
 func (m model) overMissedPad(p pool, self ID, whole *geo.Plan, leaves int64) []*Entry {
 	first := whole.Volume(firstVolume(whole))
-	if p.PoolVersion() < 5 || first.End > p.Now() || !isSmall(whole, firstVolume(whole)) {
+	over, counts := p.Present(), true
+	if p.PoolVersion() < 7 {
+		over, counts = p.Now(), p.PoolVersion() >= 5 && isSmall(whole, firstVolume(whole))
+	}
+	if !counts || first.End > over {
 		return nil
 	}
-	first, _ = firstPad(whole, nil, p.Now())
+	first, _ = firstPad(p.PoolVersion(), whole, nil, over)
 	first.Start, first.End = leaves, max(leaves, p.Present())+1
 	return m.overlapping(self, plan(first), func(e *Entry) bool { return e.Kind == Restriction })
 }

@@ -179,7 +179,7 @@ func (c *Shift) refusal(v versions.Pool, e *Entry, now, present int64) *Verdict 
 	// An earlier release did not say which plans are whole, but one that is yet to begin has lost nothing but its pad.
 	case e.cutPad != nil, !e.whole && start <= present:
 		return because(WrongState, "the plan may have been granted without the part that was over; send the whole plan again, at its new time")
-	case start+c.By < now:
+	case start+c.By < now, v >= 7 && start+c.By < present: // Pool time trails after an outage.
 		return because(Invalid, "by_s: the plan would begin in the past")
 	case end+c.By > lastTime:
 		return because(Invalid, "by_s: the times are out of range")

@@ -78,12 +78,12 @@ func (x *Index) LatePad(e *Entry) *geo.Plan {
 
 // latePad is LatePad for a plan. cut is an Entry's cutPad.
 func (s *state) latePad(p *geo.Plan, cut *sketch) *geo.Plan {
-	now := s.shownNow.Load()
-	if s.version() < 5 || cut == nil && takeOffEnds(p) > now {
+	now, over := s.shownNow.Load(), s.takeOffsOverBy()
+	if s.version() < 5 || cut == nil && takeOffEnds(p) > over {
 		return nil
 	}
-	pad, found := firstPad(p, cut, now)
-	if !found || pad.End > now {
+	pad, found := firstPad(s.version(), p, cut, over)
+	if !found || pad.End > over {
 		return nil
 	}
 	begins, _ := p.Span() // It is ahead if a plan that has lost its pad is postponed.
@@ -95,16 +95,48 @@ func (s *state) latePad(p *geo.Plan, cut *sketch) *geo.Plan {
 	return asked
 }
 
+// takeOffsOverBy is the time by which a drone counts as late. After an outage pool time trails, and a slot that
+// is over would look open by it. A closure that began since would then miss the drone that still stands on its pad.
+func (s *state) takeOffsOverBy() int64 {
+	if s.version() < 7 {
+		return s.shownNow.Load()
+	}
+	return s.shownPresent.Load()
+}
+
+// widestStartM bounds the search for closures over a first volume, which has no meter.
+const widestStartM = 10_000
+
+// startIn returns where to look for a drone that waits somewhere in a first volume which is no small pad.
+// Of one that is too wide to search it gives only a spot, which a closure over all of it must hold.
+func startIn(p *geo.Plan, first int) geo.Volume {
+	v, box := p.Volume(first), p.Box(first)
+	switch {
+	case !box.Fits(widestStartM):
+		if v.Polygon != nil {
+			v.Center = v.Polygon[0]
+		}
+		v.RadiusM, v.Polygon = 1, nil
+	case len(v.Polygon) > placeVertices:
+		v.Polygon = box.Corners()
+	}
+	return v
+}
+
 // firstPad returns the pad where a plan begins, if it has one, with all the heights of the climb that are over. cut is an Entry's cutPad.
-func firstPad(p *geo.Plan, cut *sketch, now int64) (pad geo.Volume, found bool) {
+func firstPad(v versions.Pool, p *geo.Plan, cut *sketch, now int64) (pad geo.Volume, found bool) {
 	in, first := p, firstVolume(p)
 	if cut != nil {
 		in, first = cut.Plan, 0
 	}
-	if !mayCopy(in, []int{first}) {
+	switch {
+	case mayCopy(in, []int{first}):
+		pad = in.Volume(first)
+	case v >= 7:
+		pad = startIn(in, first)
+	default:
 		return pad, false
 	}
-	pad = in.Volume(first)
 	for i := range p.Len() {
 		if other := p.Extent(i); other.End <= now && geo.SameOutline(p, i, in, first) {
 			pad.FloorM, pad.CeilingM = min(pad.FloorM, other.FloorM), max(pad.CeilingM, other.CeilingM)
@@ -127,7 +159,7 @@ func (f *filing) cutPad(s *state, old *Entry) *sketch {
 	if f.granted == f.survey.shape {
 		return cut
 	}
-	pad, found := firstPad(asked, cut, now)
+	pad, found := firstPad(s.version(), asked, cut, now)
 	if !found {
 		return nil
 	}
@@ -185,7 +217,7 @@ func (c *Commit) delayFromClosedPad(s *state, v *survey) int64 {
 	if len(c.closingPad(s, &v.request, v.firstShape().Plan)) == 0 {
 		return 0
 	}
-	return delayToTakeOff(v.asked, v.from, s.shownNow.Load())
+	return delayToTakeOff(v.asked, v.from, s.takeOffsOverBy())
 }
 
 // joined returns the entries of two lists, each once and by ID.
