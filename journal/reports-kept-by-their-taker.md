@@ -40,8 +40,18 @@ The plan was to delete `listened.go`. But `flown` would then say "no drone, and 
 - **A rival's late reports carry no proof.** A proof of the pass cannot be checked once that pass has been replaced, and a restore replaces them all. Dropping such reports would lose confirmed ones, so they are kept and marked `unverified`. A lying rival can so add marked points to a track. They have their own buffers, so they cannot crowd out true ones.
 - A rival has the exact positions that it took on its disk for two minutes, or for as long as their provider is away.
 - A credential is checked against the node's own copy of the book. A report that comes just as its credential is revoked is recorded, and then refused.
+- A request that is turned away before its body is read, for its credential or for overload, leaves only a gap.
 - A report whose message is dropped is missing for two minutes, and a leg may be drawn through its time meanwhile.
 
 ## Cost
+
+`BenchmarkReports` in `api` ran three times each way, on a machine with a load of about 65 on 32 cores. These are seconds of processor time, with the client's and the setup's. They show no cost above the noise. That benchmark has no real links or disk, so the push and the writes are not in it.
+
+| | Without | With |
+|---|---|---|
+| 200,000 reports in bulk | 5.5, 5.8, 4.6 | 5.1, 5.4, 5.3 |
+| 20,000 single reports | 3.8, 7.3, 4.4 | 5.7, 7.9, 4.0 |
+
+Each node sends each other node 41 bytes a second.
 
 Each report is 39 bytes in a file for two minutes, so about 50 MB at a node that takes 11,000 a second. The spool is bounded at 256 MB on disk and 32 MB in memory. What it drops is named by `flown` for as long as its taker runs.

@@ -89,12 +89,24 @@ func (b *bulk) serve(ctx context.Context) error {
 		return attempts.ErrNeedsBasis
 	}
 	if err := b.call.server.provider.PoolReady(); err != nil {
+		b.recordOnly(in.Reports)
 		return err
 	}
 	b.reports, b.results = make([]reports.Report, len(in.Reports)), make([]client.ReportResult, len(in.Reports))
 	b.take(ctx, in.Reports)
 	b.call.server.provider.Reports.HandOver()
 	return b.call.JSON(http.StatusOK, client.ReportResults{Results: b.results})
+}
+
+// recordOnly gives reports that cannot be judged to their tracks, which matter most when the pool is down.
+func (b *bulk) recordOnly(texts reportsInput) {
+	for _, text := range texts {
+		b.call.ticket.Yield()
+		if report, err := b.read(text); err == nil {
+			report.IsRoutine()
+			report.Finish()
+		}
+	}
 }
 
 func (b *bulk) take(ctx context.Context, texts reportsInput) {

@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/client"
 )
@@ -38,4 +40,23 @@ func TestTracksAndConformanceComeAsFiles(t *testing.T) {
 		require.Equal(t, want.contentType, answer.Header.Get("Content-Type"))
 		require.Contains(t, string(text), want.text)
 	}
+}
+
+func TestReportsThatAreRefusedInAnOutageAreInTheTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, do := direct(t)
+		require.Equal(t, 201, do("PUT", "/v1/flights/f", http.Header{}, fromNow(0)).Code)
+		require.Equal(t, 200, do("POST", "/v1/flights/f/activate", http.Header{}, nil).Code)
+		at := func(altitudeM float64) client.Position {
+			return client.Position{Point: pad(0).Circle.Center, AltitudeM: altitudeM, Time: time.Now()}
+		}
+		n.IndexLog.Cut(true)
+		require.Equal(t, 503, do("POST", "/v1/flights/f/positions", http.Header{}, at(215)).Code)
+		time.Sleep(time.Second)
+		require.Equal(t, 503, do("POST", "/v1/positions", http.Header{}, map[string]any{"reports": []client.Report{{Flight: "f", Position: at(235)}}}).Code)
+		n.IndexLog.Cut(false)
+		time.Sleep(time.Second)
+		track := do("GET", "/v1/flights/f/track", http.Header{}, nil).Body.String()
+		require.JSONEq(t, "[215,235]", gjson.Get(track, "legs.#.points.#.altitude_m|@flatten").Raw, track)
+	})
 }
