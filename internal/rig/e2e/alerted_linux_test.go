@@ -58,6 +58,11 @@ func judgeAlerts(t *testing.T, before, after map[string]float64, pattern string,
 		}
 		series = append(series, map[string]string{"series": name, "values": fmt.Sprintf("%f%+fx30", value, step)})
 	}
+	for name, value := range before {
+		if _, stays := after[name]; !stays && strings.HasPrefix(name, "airpact_backup_") { // An alert watches for these to end.
+			series = append(series, map[string]string{"series": name, "values": fmt.Sprintf("%f stale", value)})
+		}
+	}
 	rules, err := filepath.Abs("../../../" + alertRules)
 	require.NoError(t, err)
 	test, err := json.Marshal(map[string]any{"rule_files": []string{rules}, "tests": []any{map[string]any{

@@ -205,7 +205,16 @@ func TestAStoreThatFailsRaisesAlertsAndAGapInItStopsAFetch(t *testing.T) {
 		awaitShipped(t, n)
 	}
 	watcher{t, n}.requireQuiet()
+	shipping := samples(t, n)
 	n.Kill()
+
+	config, err := node.ReadConfig(n.Dir)
+	require.NoError(t, err)
+	config.Backup = nil
+	require.NoError(t, config.Write(n.Dir))
+	require.NoError(t, n.Start())
+	require.NoError(t, pool.WaitReady(patient(t), n))
+	require.NoError(t, judgeAlerts(t, shipping, samples(t, n), "AirpactBackupStopped", 1))
 
 	backup := filepath.Join(t.TempDir(), "book.backup")
 	fetch := []string{"fetch-backup", "--dir", filepath.Dir(n.Dir), "--store", store, "--key", key, backup}
