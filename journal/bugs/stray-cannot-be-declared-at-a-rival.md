@@ -23,6 +23,6 @@ Options, all weighed by reading:
 
 **A trap.** A new field of `Command` would have split the pool before the gate: the earlier program skips any bytes under an unknown number, while this one would call a malformed field damage, and not pass the fence. So `StandIn` is a message of its own, read from the unknown fields of a command in version 6's format.
 
-**What remains.** If the provider's nodes hang and do not refuse, the hazard waits for the relay to give up, for up to 4 s.
+**What remained.** Independent testing then found four faults, such as [a wait for a hung provider](stand-in-waits-for-a-hung-provider.md).
 
 **Tests.** `stand_in_test.go` in `internal/serve/f3548`, and `strayIntent` in the fault runs.

@@ -97,7 +97,7 @@ func (f *filing) conflicts(s *state, hits []hit, after int64) (conflicts []*Entr
 		if kept || r.former {
 			spent += h.keeping.cost
 		}
-		if r.blocks(e) && !kept {
+		if r.blocks(e) && !kept && !f.Standard.isStoodInBy(e) {
 			conflicts = append(conflicts, e)
 		}
 	}

@@ -7,6 +7,7 @@ package index
 // newer word of the drone. Only the F3548 registry makes these commands, and they are never encoded.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -32,6 +33,8 @@ type StandIn struct {
 	// Intent, unless it is zero, is the entry whose cleared volumes need no hazard.
 	Intent ID
 	Plan   *geo.Plan
+	// OneDrone says that the key is for a single drone, whose later volumes may take the room of earlier ones.
+	OneDrone bool
 }
 
 func (*StandIn) fields(k *codec) { k.fail(errEncoding) }
@@ -60,8 +63,10 @@ func (c *StandIn) prepare(s *state, party string) step {
 			if holdsAll(old.Plan, next, s.clock.Now) { // A new token would disturb the neighbours.
 				return &Verdict{Outcome: Repeated, Entry: old}
 			}
-			// All these writes name one OVN, so nothing shows which is the latest.
-			earlier := room.take(old.Plan, s.clock.Now, 0, holder(next, newShape(old.Plan), s.clock.Now))
+			earlier, fits := c.keep(s, &room, old.Plan, next)
+			if !fits {
+				return because(Invalid, "volumes: the hazard is full, and these are no later than those that it holds")
+			}
 			if next, err = geo.NewPlan(append(volumes, earlier...)); err != nil {
 				return because(Invalid, "volumes: %v", err)
 			}
@@ -71,6 +76,44 @@ func (c *StandIn) prepare(s *state, party string) step {
 		}
 		return &Verdict{Outcome: Done, Entry: s.hazards.drawn(flight.ID).entry}
 	}
+}
+
+// keep returns the volumes of a stand-in that stay beside the next ones, and whether all that must stay have room.
+//
+// All these writes name one OVN, and one that was held up can land last. So only a volume's times show that it is the older.
+func (c *StandIn) keep(s *state, room *standInRoom, old, next *geo.Plan) (kept []geo.Volume, fits bool) {
+	now := s.clock.Now
+	needless := holder(next, newShape(old), now)
+	if s.version() < 7 { // The last to arrive stay. Delete this once the oldest live version is 7.
+		return room.take(old, now, 0, needless), true
+	}
+	nextStart, _ := next.Span()
+	var spare []int
+	kept = room.take(old, now, 0, func(i int) bool {
+		start, end := old.Times(i)
+		switch {
+		case needless(i):
+			return true
+		case end-overstayLife <= now, c.OneDrone && start < nextStart:
+			spare = append(spare, i)
+			return true
+		}
+		return false
+	})
+	if room.full {
+		return nil, false
+	}
+	slices.SortStableFunc(spare, func(i, j int) int {
+		iStart, _ := old.Times(i)
+		jStart, _ := old.Times(j)
+		return cmp.Compare(jStart, iStart)
+	})
+	for _, i := range spare {
+		if room.admits(old, i) {
+			kept = append(kept, old.Volume(i))
+		}
+	}
+	return kept, true
 }
 
 func holdsAll(old, next *geo.Plan, after int64) bool {
@@ -96,15 +139,34 @@ func (r *standInRoom) take(p *geo.Plan, now, extra int64, needless func(i int) b
 		if _, end := p.Times(i); end <= now || needless(i) {
 			continue
 		}
-		v := p.Volume(i)
-		r.volumes, r.vertices, r.km2 = r.volumes+1, r.vertices+len(v.Polygon), r.km2+p.AreaKm2(i)
-		if r.full = r.volumes > standInVolumes || r.vertices > standInVertices || r.km2 > standInKm2; r.full {
+		if !r.admits(p, i) {
 			break
 		}
+		v := p.Volume(i)
 		v.End += extra
 		taken = append(taken, v)
 	}
 	return taken
+}
+
+// admits counts one more volume, and reports whether it fits. Once one has not, none does.
+func (r *standInRoom) admits(p *geo.Plan, i int) bool {
+	r.volumes, r.vertices, r.km2 = r.volumes+1, r.vertices+len(p.Volume(i).Polygon), r.km2+p.AreaKm2(i)
+	r.full = r.volumes > standInVolumes || r.vertices > standInVertices || r.km2 > standInKm2
+	return !r.full
+}
+
+// StrayedAt returns when a drone went off nominal: at a time, or with the first of its stand-ins if that was earlier.
+func StrayedAt(since int64, standIns []*Entry) int64 {
+	for _, hazard := range standIns {
+		since = min(since, hazard.StateSince)
+	}
+	return since
+}
+
+// isStoodInBy reports whether a hazard is a stand-in for the commit's own drone. st may be nil.
+func (st *Standard) isStoodInBy(e *Entry) bool {
+	return st != nil && slices.ContainsFunc(st.StandIns, func(hazard *Entry) bool { return hazard.ID == e.ID })
 }
 
 // StandIns returns every provider's stand-in for a key, by id.

@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
@@ -17,6 +19,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 	"github.com/airpact/airpact/internal/serve/api"
 )
+
+// A sound relay dials, and has its write certified, within standInWait and standInRoundTrips of the charter's.
+// After that the stand-in is logged beside it, since a provider that hangs takes seconds to fail.
+const standInWait, standInRoundTrips = 300 * time.Millisecond, 6
 
 // relayWrite answers a write by a rival's subject.
 func (s *Server) relayWrite(ctx context.Context, c *call) error {
@@ -35,11 +41,20 @@ func (s *Server) relayWrite(ctx context.Context, c *call) error {
 	}); err != nil {
 		return err
 	}
-	unanswered := s.relay.forward(ctx, c, body, to, s.Proposer)
-	if unanswered == nil || stray == nil {
-		return unanswered
+	if stray == nil {
+		return s.relay.forward(ctx, c, body, to, s.Proposer)
 	}
-	return s.standIn(ctx, c, stray, unanswered)
+	hold := sync.OnceValues(func() (*registry.Result, error) { return s.standIn(c, stray) })
+	late := time.AfterFunc(standInWait+standInRoundTrips*s.Registry.Index().Charter().RoundTrip(), func() { _, _ = hold() })
+	unanswered := s.relay.forward(ctx, c, body, to, s.Proposer)
+	if late.Stop() && unanswered == nil {
+		return nil
+	}
+	held, err := hold() // It reads the call, so it must end first.
+	if unanswered == nil {
+		return nil
+	}
+	return answerStandIn(c, held, err, unanswered)
 }
 
 // readStray returns a valid off-nominal write that this node could stand in for, or else nil. The manager's own node words any refusal.
@@ -58,16 +73,17 @@ func (s *Server) readStray(c *call, body []byte) *wire.PutReference {
 	return put
 }
 
-// standIn holds a stray's volumes, and answers. unanswered is how the relay failed.
-func (s *Server) standIn(ctx context.Context, c *call, stray *wire.PutReference, unanswered error) error {
-	if ctx.Err() != nil { // A node that hangs has used up the request's time.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.Background(), callWait)
-		defer cancel()
-	}
+// standIn holds a stray's volumes. It has its own time, since a node that hangs uses up the request's.
+func (s *Server) standIn(c *call, stray *wire.PutReference) (*registry.Result, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callWait)
+	defer cancel()
 	id, _ := c.id() // readStray has checked it.
 	// It only closes sky, so it may land however late, like one of the node's own duties.
-	result, err := s.decide(attempts.AsDuty(ctx), c, id, registry.StandInFor(c.caller.Provider, stray), replica.Urgent)
+	return s.decide(attempts.AsDuty(ctx), c, id, registry.StandInFor(c.caller.Provider, stray), replica.Urgent)
+}
+
+// answerStandIn is given what standIn returned, and how the relay failed.
+func answerStandIn(c *call, result *registry.Result, err, unanswered error) error {
 	if why, refused := errors.AsType[refusal](err); refused {
 		problem := api.Problem(unanswered)
 		return refuse(problem.Status, "%s; and its volumes were not taken as a hazard: %s", problem.Message, why.Reason)

@@ -2,6 +2,7 @@ package f3548
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,4 +157,85 @@ func TestVersion5HasNoStandIns(t *testing.T) {
 	command.Id, command.Manager, command.Nonce, command.Basis = id[:], "one", make([]byte, 16), m.Seq()
 	require.Equal(t, registry.Invalid, r.apply("bravo", m.Encode(command)).(*registry.Result).Outcome)
 	require.False(t, r.isClosed(spot{eastM: 600}))
+}
+
+func TestAStrayIsHeldWithinASecondWhileItsProviderHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, uss, f := failedOver(t, versions.Newest)
+		r.cutAlpha(false)
+		r.slowDials(2 * time.Second)
+		var write sync.WaitGroup
+		write.Go(func() { uss.call(504, http.MethodPut, f.next, r.strayingTo(spot{eastM: 600})) })
+		defer write.Wait()
+		time.Sleep(800 * time.Millisecond)
+		require.True(t, r.isClosed(spot{eastM: 600}))
+	})
+}
+
+func TestAStraysReachCountsFromItsFirstStandInAtItsOwnProviderToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, uss, f := failedOver(t, versions.Newest)
+		r.setClock(time.Now())
+		uss.call(504, http.MethodPut, f.next, r.strayingTo(spot{eastM: 600}))
+		time.Sleep(100 * time.Second)
+		r.setClock(time.Now())
+		r.cutAlpha(false)
+		uss, _ = twoRivals(r) // with a new token
+		far := r.intentIn("Nonconforming", r.geo(spot{}), r.geo(spot{eastM: 3000}), r.geo(spot{eastM: 3300}))
+		for range 3 { // The second withdraws the stand-in.
+			f = uss.write(200, f.next, far)
+			r.reload()
+		}
+		require.True(t, r.isClosed(spot{eastM: 3300}))
+	})
+}
+
+func TestAnIntentsOwnStandInDoesNotRefuseItsReturn(t *testing.T) {
+	for _, ownWritesFirst := range []int{0, 1} {
+		r, uss, f := failedOver(t, versions.Newest)
+		astray := r.intentIn("Nonconforming", r.geo(spot{eastM: 50}))
+		hazard := uss.call(504, http.MethodPut, f.next, astray).Get("hazard_id").String()
+		r.cutAlpha(false)
+		for range ownWritesFirst {
+			f = uss.write(200, f.next, astray)
+		}
+		id, err := index.ParseID(hazard)
+		require.NoError(t, err)
+		key := []string{r.nodes["bravo"].machine.Index().Get(id).Token.String()}
+		uss.write(200, f.next, with(r.intentIn("Activated", r.geo(spot{})), "key", key))
+		require.Equal(t, ownWritesFirst == 0, r.isClosed(spot{eastM: 230}), "only a write that is surely newer withdraws it")
+	}
+}
+
+func TestAFullStandInGivesWayOnlyToLaterVolumesOfItsDrone(t *testing.T) {
+	r, uss, f := failedOver(t, versions.Newest)
+	r.setClock(time.Now())
+	write := func(status int, eastM, minute float64) { // Each write takes 100 of the 256 volumes.
+		var volumes []geo.Volume
+		for i := range 100 {
+			volumes = append(volumes, r.geo(spot{eastM: eastM, floorM: 30 * float64(i), minute: minute}))
+		}
+		uss.call(status, http.MethodPut, f.next, r.intentIn("Nonconforming", volumes...))
+	}
+	isWhollyClosed := func(eastM float64) bool {
+		return r.isClosed(spot{eastM: eastM, minute: 5}) && r.isClosed(spot{eastM: eastM, floorM: 30 * 99, minute: 5})
+	}
+	write(504, 600, 0.5)
+	write(504, 900, 0.25)
+	write(503, 300, 0) // It was held up.
+	require.True(t, isWhollyClosed(600) && isWhollyClosed(900))
+	write(504, 1200, 0.75)
+	require.True(t, isWhollyClosed(600) && isWhollyClosed(1200), "the earliest gives way, and not the first to arrive")
+}
+
+func TestOneFoundDroneNeverPushesAnotherOutOfTheirStandIn(t *testing.T) {
+	r, uss, _ := failedOver(t, versions.Newest)
+	for i := range 16 { // Each is 7 km², and none was ever cleared.
+		v, status := r.geo(spot{eastM: 20_000 + 4000*float64(i), minute: float64(i) / 60}), 504
+		if v.RadiusM = 1500; i >= 14 {
+			status = 503
+		}
+		uss.refused(status, r.intentIn("Contingent", v))
+	}
+	require.True(t, r.isClosed(spot{eastM: 20_000}))
 }

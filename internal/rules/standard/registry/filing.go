@@ -130,6 +130,9 @@ func (f *filing) apply(s *state) *Result {
 	if refusal != nil {
 		return refusal
 	}
+	if old != nil && old.State.Flying() {
+		f.standard.StandIns = f.ownStandIns()
+	}
 	was, sub, refusal := f.admit(s, old)
 	if refusal != nil {
 		return refusal
@@ -183,7 +186,7 @@ func (f *filing) admit(s *state, old *Reference) (was, sub *Subscription, refusa
 		return f.admitVersion4(s, old)
 	}
 	was, sub, refusal = f.subscription(s)
-	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkStored(s, old)); refusal != nil {
+	if refusal = cmp.Or(refusal, f.tether(astraySince(old, f.standard.StandIns)), f.checkSuffix(s, old), f.checkStored(s, old)); refusal != nil {
 		return nil, nil, refusal
 	}
 	var has *Subscription

@@ -6,6 +6,7 @@ package registry
 import (
 	"cmp"
 	"crypto/sha256"
+	"math"
 
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -73,7 +74,7 @@ func (c *command) standIn(provider string) step {
 		case old.IsConstraint() || old.Owner != provider || old.Manager != c.Manager:
 			return refuse(Forbidden, "this id has another manager")
 		case old.State.Flying() && !old.Unactivated:
-			hold.Key = intentsKey(provider, c.Manager, c.id)
+			hold.Key, hold.OneDrone = intentsKey(provider, c.Manager, c.id), true
 			old = astraySince(old, x.StandIns(hold.Key))
 		}
 		if refusal := f.tether(old); refusal != nil {
@@ -89,14 +90,24 @@ func (c *command) standIn(provider string) step {
 
 // astraySince returns an intent as if it had gone off nominal with its first stand-in, since its drone's reach counts from then.
 func astraySince(r *Reference, standIns []*index.Entry) *Reference {
+	if r == nil || len(standIns) == 0 {
+		return r
+	}
 	astray, entry := *r, *r.Entry
 	astray.Entry = &entry
-	for _, hazard := range standIns {
-		if entry.State < index.Nonconforming || hazard.StateSince < entry.StateSince {
-			entry.State, entry.StateSince = index.Nonconforming, hazard.StateSince
-		}
+	if entry.State < index.Nonconforming {
+		entry.State, entry.StateSince = index.Nonconforming, math.MaxInt64
 	}
+	entry.StateSince = index.StrayedAt(entry.StateSince, standIns)
 	return &astray
+}
+
+// ownStandIns returns those that count as an intent's own hazard in its manager's write. Before version 7 none does.
+func (c *command) ownStandIns() []*index.Entry {
+	if c.version() < 7 {
+		return nil
+	}
+	return c.machine.index.StandIns(intentsKey(c.party, c.Manager, c.id))
 }
 
 // relieveAfter follows the manager's own write. One that was held up can land after a stand-in for a later place.

@@ -1,0 +1,15 @@
+# A stray's hazard waited for its hung provider
+
+**Found by.** Independent testing of 34ed3f93. The journal had admitted it.
+
+**How it showed.** A USS wrote its stray at a rival while its own provider's nodes hung. A flight that was filed 2 s later was cleared into the stray's volumes.
+
+**Cause.** The rival logged the stand-in only once the relay had failed, which takes up to 4 s if nothing refuses.
+
+**Fix.** The stand-in is logged beside the relay, once that has taken 300 ms and six of the charter's round trips. No gate is needed.
+
+**Not chosen.** Logging it at once would give every stray that is relayed through a sound pool a second hazard, and would double its notifications.
+
+**Cost.** A provider that is only slow gets a needless hazard beside its stray's own, until the USS's second write after it. If the rival cannot log for 5 s while the relay succeeds, that hazard can land after the answer. So the fault runs no longer demand free sky after the deletion of a stray whose write took that long. They still demand that it was closed.
+
+**Test.** `f3548.TestAStrayIsHeldWithinASecondWhileItsProviderHangs`.

@@ -1,0 +1,13 @@
+# A stray that a rival had held got 400 once its provider was back
+
+**Found by.** Independent testing of 34ed3f93.
+
+**How it showed.** A drone flew away at 25 m/s for 100 s while its provider was down, and a rival held its volumes. Once the provider was back, every write got 400, and a flight was cleared onto the drone.
+
+**Cause.** Off-nominal volumes must lie within the drone's reach since it strayed. A stand-in counted that from the first stand-in, but the provider's own write counted it from the intent's state, which had never changed.
+
+**Fix, from pool version 7.** The provider's own write counts from the first stand-in too, and the intent's `StateSince` takes that time. So the reach outlasts the stand-in's withdrawal. A new field in the reference would have done the same, with a change to the snapshot's format.
+
+**Cost.** None.
+
+**Test.** `f3548.TestAStraysReachCountsFromItsFirstStandInAtItsOwnProviderToo`.
