@@ -35,6 +35,12 @@ The plan was to delete `listened.go`. But `flown` would then say "no drone, and 
 
 `flown` must also know of reports that are still at a rival. Asking every node at each search was the first idea. One dead node would then make every answer doubtful, even about last month. So each node tells each other what it owes once a second, and only the time since a node was last heard is in doubt. That time is in memory: a node that has restarted doubts the whole period until it has heard from all.
 
+## On real processes
+
+A drone reported random places, and each of its 80 answered reports was looked for within 5 m of the track. The taker was wiped just after an answer, at home and at a rival. Then every home node was killed while the rival took reports. Then the two providers were cut apart, and all six nodes were killed in turn before the cut ended. None was missing 2 s later.
+
+The first run killed the home's nodes within seconds of the rival's wipe, and lacked ten reports from the wipes. Until the book has a report, its only copies are on its taker's disk and in its provider's memory, and that run took both. The second waited 90 s there.
+
 ## What it gives up
 
 - **A rival's late reports carry no proof.** A proof of the pass cannot be checked once that pass has been replaced, and a restore replaces them all. Dropping such reports would lose confirmed ones, so they are kept and marked `unverified`. A lying rival can so add marked points to a track. They have their own buffers, so they cannot crowd out true ones.
