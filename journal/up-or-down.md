@@ -12,6 +12,8 @@ The plan had three answers, with a `ground` of the last few seconds meaning down
 
 A drone that has flown and said `parked` stays poised however long it is silent. If it were unknown, a suspended operator could book from it. It loses nothing, since one report from the air makes it up.
 
+The seeded model found one more case, in 2 of 5,000 seeds. A drone hopped 75 m to a stop between two reports, and said `ground` after its take-off had ended. To 100 m that was its pad, so it counted as down for good, and a shift moved it. A drone has now missed its take-off only if no volume near its `ground` is open.
+
 ## Leeway
 
 `leeway` is worked out from the old plan, the new one and the footing. Terms, rivals' pads, groups' pads and suspensions all ask it. These rules for a closed pad were weighed by reading:

@@ -57,12 +57,23 @@ func (e *Entry) footingByLanding(present int64) Footing {
 	switch {
 	case e.landing.parked && age < parkedFor:
 		return Down
-	case e.hasOnlyStoodOnItsPad() && e.landing.dated > takeOffEnds(e.Plan):
+	case e.hasOnlyStoodOnItsPad() && e.hasMissedTakeOff():
 		return Down
 	case age < groundLife, e.landing.parked && e.hasFlown():
 		return Poised
 	}
 	return Unknown
+}
+
+// hasMissedTakeOff reports whether the plan had left a drone behind by its last `ground`. That position is only rough,
+// so while a volume near it is open, the drone may have made an unreported hop to a stop there.
+func (e *Entry) hasMissedTakeOff() bool {
+	around, when := e.landing.box().Grown(heldAcrossM), e.landing.dated
+	isOpenThere := func(i int) bool {
+		start, end := e.Plan.Times(i)
+		return start <= when && when < end && e.Plan.Box(i).Meets(around)
+	}
+	return when > takeOffEnds(e.Plan) && lastToEnd(e.Plan, isOpenThere) == 0
 }
 
 // InAir reports whether the drone of a flight or a standard intent may have taken off, and has not said that it is down.

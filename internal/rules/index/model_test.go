@@ -137,7 +137,14 @@ func cannotWait(e *Entry, present int64) bool {
 	case e.heard != 0, !isSmall(e.Plan, first), !isDownAtStartOf(e, e.Plan):
 		return true
 	}
-	return e.landing.dated <= present-10*second && e.landing.dated <= end
+	isLeftBehind := e.landing.dated > end
+	for i := range e.Plan.Len() {
+		from, to := e.Plan.Times(i)
+		if from <= e.landing.dated && e.landing.dated < to && e.Plan.Box(i).Meets(e.landing.box().Grown(100)) {
+			isLeftBehind = false
+		}
+	}
+	return e.landing.dated <= present-10*second && !isLeftBehind
 }
 
 // closingPad lists the restrictions that are now over the pad of a waiting flight whose take-off is over.
