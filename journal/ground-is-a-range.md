@@ -40,3 +40,7 @@ More routes get 400. A route that 34ed3f93 granted with a guessed 150 m keeps it
 ## What is still assumed
 
 A descent with no stated rate is no slower than 1.5 m/s. A drone in the air waits at most 15 minutes at a stop of unknown length. `lower_to_m` is believed, since it says how low the load goes. A file's home is believed if heights are measured from it, and it lies in the known ground or none is known.
+
+## The property
+
+`detour.TestADroneStaysInsideWhatItWasGranted` draws a hillside, a line over it with any datum and any way of stating its ends, and an aircraft. A pilot that shares no code with the product flies the line, its detour, the files that come back of both, and a detour of the returned mission. It knows the true ground, and has ArduCopter's and PX4's faults. It fails at once on 34ed3f93, and it found [four more holes](bugs/what-the-flown-property-found.md) in the code that had just passed every reproduction. It then passed 10,000 seeds, with about 27,000 flights. Aeroplanes and VTOLs are flown by `route.TestVolumesContainWhatEachAutopilotFlies`, over level ground only.

@@ -101,17 +101,23 @@ func (f *flight) leaveStop() {
 		f.stops = append(slices.Clip(f.stops), place{at: f.now.at, altitude: f.stopGround()})
 	}
 	stopsItself := f.may(mission.ArduPilot) && f.delayedS == 0
-	idlesTooLong := f.may(mission.ArduCopter) && f.delayedS > mostIdleS
-	waitsForAPerson := f.disarmed || stopsItself || idlesTooLong
-	switch {
-	case f.request.DurationS != nil:
+	if mayWait := f.disarmed || stopsItself || f.idlesTooLong(); mayWait || f.request.DurationS != nil {
+		f.waitForAPerson()
+	}
+}
+
+func (f *flight) idlesTooLong() bool { return f.may(mission.ArduCopter) && f.delayedS > mostIdleS }
+
+// waitForAPerson keeps the aircraft on the ground until somebody arms it.
+func (f *flight) waitForAPerson() {
+	if f.request.DurationS != nil {
 		f.openEnd()
 		f.stay(span{}, span{})
-	case waitsForAPerson:
-		f.doubts.ask("duration_s", "the aircraft may wait at a stop until a person starts it again; give the longest that the whole flight may last")
-		if f.aloft {
-			f.stay(span{}, upTo(unknownStopS))
-		}
+		return
+	}
+	f.doubts.ask("duration_s", "the aircraft may wait on the ground until a person starts it again; give the longest that the whole flight may last")
+	if f.aloft {
+		f.stay(span{}, upTo(unknownStopS))
 	}
 }
 

@@ -58,13 +58,18 @@ func (f *flight) endChoices(forACopter string) string {
 	return forACopter
 }
 
-// isClearOfGround reports whether the ground may be further beneath the aircraft than its margin reaches, or than it comes down in a moment.
+// isClearOfGround reports whether the ground may be further beneath the aircraft than its margins reach.
 func (f *flight) isClearOfGround() bool {
 	heightM := f.now.altitude.high - f.lowestUnder(f.now)
 	if f.now.follows == mission.Ground {
 		heightM = f.now.height.high
 	}
-	return heightM > min(DefaultVerticalMarginM, or(f.request.VerticalMarginM, DefaultVerticalMarginM))
+	return heightM > f.reachM()
+}
+
+// reachM is how far off the ground may be for the margins to hold both the way there and the time that it takes.
+func (f *flight) reachM() float64 {
+	return min(DefaultVerticalMarginM, or(f.request.VerticalMarginM, DefaultVerticalMarginM))
 }
 
 // beginLine puts the aircraft at the first point, or on the ground beneath that.
@@ -110,13 +115,52 @@ func (f *flight) endLine(last *mission.Item) {
 	}
 }
 
-// mayTouchDown reports whether a waypoint that the line goes straight down to, and straight up from, may be meant as a landing.
-// The ground is seldom where such a waypoint puts it.
-func (f *flight) mayTouchDown(it *mission.Item) bool {
-	if surface, heightM := f.asWritten(it, f.cruiseM); surface == mission.Takeoff || surface == mission.Ground {
+// isFoot reports whether the line goes straight down to its next waypoint and straight up from it, unless it begins or ends there.
+func (f *flight) isFoot(k int, at place) bool {
+	items := f.mission.Items
+	comesDown := k == 0 || *items[k-1].At == at.at && f.rise(at).middle() < 0
+	return comesDown && (k+1 == len(items) || *items[k+1].At == at.at)
+}
+
+// mayTouchDown reports whether the foot at which the aircraft is may be meant for the ground, which is seldom just where a foot puts it.
+func (f *flight) mayTouchDown(k int) bool {
+	r, items := f.request, f.mission.Items
+	switch surface, heightM := f.asWritten(&items[k], f.cruiseM); {
+	case k == 0 && r.TakesOff != nil && !r.takesOff(), k+1 == len(items) && r.Lands != nil && !r.lands():
+		return false
+	case surface == mission.Takeoff, surface == mission.Ground:
 		return heightM <= 0
 	}
 	return !f.knowsGround(&geo.Volume{Center: f.now.at}) || f.mayBeOnGround(f.now)
+}
+
+// touchDown lets the aircraft stand on ground that is beneath a foot, or above it. It returns the altitudes at which it may then be.
+// Unknown ground may be as high as topM, from which it has come down.
+func (f *flight) touchDown(k int, topM float64) span {
+	column, isFirst, isLast := f.now.altitude, k == 0, k+1 == len(f.mission.Items)
+	if f.isClearOfGround() {
+		column = column.with(exactly(f.lowestUnder(f.now)))
+		if !isFirst && !isLast { // An end has its own column.
+			f.holdColumn(slowM/slowMS, f.descentMS(), f.request.ClimbMS)
+		}
+	}
+	switch surface, known := f.surfaceUnder(f.now); {
+	case surface == mission.Takeoff, f.now.follows == surface:
+		return column
+	case known:
+		topM = f.neededLevel(surface, &geo.Volume{Center: f.now.at}).high
+	}
+	// Higher ground spares it some of the way down and up, so it may leave sooner.
+	if sparedM := topM - f.now.altitude.high; sparedM > f.reachM() {
+		column.high += sparedM
+		if !isFirst {
+			f.clock.low -= f.tolerated(f.verticalS(exactly(-sparedM))).low
+		}
+		if !isLast {
+			f.clock.low -= f.tolerated(f.verticalS(exactly(sparedM))).low
+		}
+	}
+	return column
 }
 
 func (f *flight) descentMS() *float64 { return cmp.Or(f.request.DescentMS, f.request.ClimbMS) }

@@ -207,8 +207,9 @@ func (w *missionWriter) write(corners []corner) error {
 		w.touchDown(end, true, false)
 	default:
 		w.options.Finish = string(mission.Hover)
-		mayDisarm := func(it mission.Item) bool { return it.Command == mission.NavDelay && it.Params[0] > mostIdleS }
-		if w.options.DurationS == nil && (w.options.Autopilot == "px4" || !slices.ContainsFunc(w.Items, mayDisarm)) {
+		// A duration also bounds all that follows a wait on the ground, and the line's own clock is too early for that.
+		waits := slices.ContainsFunc(w.Items, func(it mission.Item) bool { return it.Command == mission.NavDelay })
+		if w.options.DurationS == nil && !waits {
 			w.options.DurationS = new(max(1, math.Ceil(1e3*f.clock.high)/1e3))
 		}
 	}

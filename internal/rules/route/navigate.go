@@ -79,6 +79,8 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 	if f.landed && !f.flying {
 		f.leaveStop()
 		f.allowOwnSpeeds()
+	} else if !f.flying && f.idlesTooLong() {
+		f.waitForAPerson()
 	}
 	if isTakeOff(it) || !f.flying {
 		f.takeOff(it)
