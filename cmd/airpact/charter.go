@@ -163,7 +163,7 @@ func printAmendment(ctx context.Context, out io.Writer, m *pool.Member, present 
 		return err
 	}
 	for _, line := range pool.Changes(present, a.Charter) {
-		fmt.Fprintln(out, line)
+		fmt.Fprintln(out, plain(line))
 	}
 	printDroppedPads(ctx, out, m, present, a.Charter)
 	if present.IsGate(a) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -129,4 +130,13 @@ func TestALapsedCardWithTheSameKeysIsNotTakenForARepeat(t *testing.T) {
 	require.NoError(t, err)
 	_, err = g.members[0].Amend(t.Context(), lapsed)
 	require.ErrorContains(t, err, "out of date", "an amendment was called applied, although its node's address is not in force")
+}
+
+func TestAnAmendmentShowsAProposersControlCharactersAsText(t *testing.T) {
+	g := newGoverned(t)
+	a := g.present.Propose()
+	a.Charter.Authorities = append(a.Charter.Authorities, charter.Authority{ID: "fire", Name: "\u009b8m\u202e", Provider: g.members[0].ID})
+	var shown strings.Builder
+	require.NoError(t, printAmendment(t.Context(), &shown, nil, g.present, a))
+	require.Contains(t, shown.String(), `\u009b8m\u202e`)
 }

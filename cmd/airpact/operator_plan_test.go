@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,4 +27,13 @@ func TestANullPriorityStatesNone(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, ranked, f.ranked, priority)
 	}
+}
+
+func TestADetourIsAddedToARequestInAFile(t *testing.T) {
+	var body []byte
+	require.NoError(t, runAt(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ = io.ReadAll(r.Body)
+		answering(200, "{}")(w, r)
+	}, `{"route": {"waypoints": [[8, 47, 500], [8.01, 47, 500]], "depart": "2030-01-01T00:00:00Z"}}`, io.Discard, "fly", "-", "--id", "f", "--detour-up-to", "500"))
+	require.Contains(t, string(body), `"extra_m":500`)
 }
