@@ -94,3 +94,28 @@ That mend itself failed CI, on every run. The race job passes `-short`, under wh
 ## A command that was released before it was held
 
 `TestKnownIssueALeaderReadsARivalsRequestAndTakesItsSkyFirst` got 504 in place of 409, once, on a loaded machine. Its hook hands the test a command, and only then returns "hold". The test could release all held commands in between, and that one was then held for good. A busy loop in the hook made it fail 3 runs of 3. The test now waits until every goroutine is blocked, and passed 3 of 3 with the loop.
+
+## One queue for the one-thread race tests
+
+By v0.6.0 a run took 39 minutes. The 788 simulated tests of the provider, the bridge and the two APIs ran under the race detector, one package after another, at idle priority. We timed each on a busy machine of 32 cores.
+
+| Measure | Processor-seconds |
+|---|---|
+| All 788 | 3,258 |
+| The five slowest | 456, 361, 150, 149 and 114 |
+| The slowest of each package, added up | about 1,180 |
+
+So the work is under two minutes of the whole machine, but the packages' slowest tests in a row are 20 minutes of one processor. And in the idle class each shared its processor with the simulation's 32 threads and those of its race run.
+
+Now one queue takes all of them. The five slowest start first, at a low but ordinary priority, so the job should take about as long as its slowest test. The linter and the builds of earlier releases run at ordinary priority beside the main build, before any pool starts. The linter used to wait for idle processors at the head of a lane with real pools behind it.
+
+| Not chosen | Why |
+|---|---|
+| A process for each seed of the slowest test | It demands a coverage that it adds up over its seeds, and eight minutes fit beside the real pools anyway |
+| More lanes of real pools at once | Tests on the real clock have failed mostly on starved machines |
+| Skipping a seeded job whose program has passed before | A rehearsal would then no longer be the run that CI makes |
+| A cheaper `world.leader` in the simulation | It is 15% of a profile of 100 seeds, which is under a minute of the machine. And `Status` prunes the core's tallies, so calling it less might move every seed onto another path |
+
+## A quick run tries each changed test hard
+
+Two submissions were refused for one test each. One had never run with `-short`, and the other failed mostly on a busy machine. So `.ci/run quick` now finds each test whose text has changed, and runs it with the flags of the plain and the race jobs. It then repeats it 30 times, or for a minute, beside a busy loop on every core. A change to a helper alone is not noticed.
