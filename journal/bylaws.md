@@ -40,3 +40,7 @@ Cancellations, ends, reports and off-nominal writes are never sent back.
 ## A wrong guess
 
 A refusal inside an attempt first came out as 503. The fence that makes a refusal final needed a basis, and the refused attempt had used up the only one. An attempt that proposes nothing now gives its basis back.
+
+## Races in fault runs
+
+Fault runs now race an activation against a stop, a change into a stop and a shift, and a filing against a group's pad. In one run of 60 s under delays, cuts and pauses, 34ed3f93 lost 35 of 104 races. The three that the report printed were all repeats across a shift. A build that only ignored enactments passed all of 107, since its stops still took their extra round, and few commands are slower than that. So the tests that hold a command on its way are the real guard of that rule.

@@ -28,7 +28,7 @@ The last was rejected once, since "sky that passes between two zones is open bet
 
 All of the old edition is closed throughout the first half, and all of the new throughout the second. So a plan that is granted is clear of one whole edition.
 
-A query in the first half that meets nothing newly written has found just the old edition, and is answered. Any other waits for the half to end. In the second half a query leaves out the covers and the lifted zones. That is the one number that flips.
+A query in the first half that meets nothing newly written has found just the old edition, and is answered. Any other waits for the half to end. In the second half a query leaves out the covers and the lifted zones. That is the one number that flips. [It now waits for those too](bugs/stream-removes-what-its-query-hid.md).
 
 An edition of up to 200 zones is written at once, as before, since it needs fewer covers and no more rounds.
 

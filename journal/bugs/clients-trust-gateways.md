@@ -47,6 +47,6 @@ A balancer repeats a try that landed, and the credential is revoked in between. 
 
 **Price.** A program whose credential is revoked or expires while it is writing now gets an unknown outcome for up to 5 s, with the 401 as its cause. A filing above the caller's priority costs a command.
 
-**Left.** The node remembers only calls to the index. If a webhook's host is forbidden between a balancer's two tries, the caller gets 403 and the webhook exists.
+**A doubt that did not hold.** A webhook's repeat was thought to get 403 if its host had been forbidden between two tries. The book's stamp is looked at before the host, so a named repeat gets its success. `api.TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry` now has that case.
 
 **Tests.** `api.TestABalancersRepeatThatIsTurnedAwayHidesNoWrite`, `client.TestAnAnswerWithNoMarkCountsOnlyWhereTheNodeSetsNone`, and in each client a test of a write that is turned away just after its caller had access.

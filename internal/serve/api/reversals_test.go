@@ -168,7 +168,7 @@ func (s scene) bookReversals() map[string][]reversal {
 		"DELETE /v1/pads/{id}":              {{before: []try{registerPad}, call: removePad, reverse: registerPad}, {call: removePad, reverse: registerPad}},
 		"PUT /v1/ground-stops/{id}":         {{call: putStop, reverse: liftStop}},
 		"DELETE /v1/ground-stops/{id}":      {{before: []try{putStop}, call: liftStop, reverse: putStop}},
-		"PUT /v1/webhooks/{id}":             {{before: []try{allow}, call: putWebhook, reverse: deleteWebhook}},
+		"PUT /v1/webhooks/{id}":             {{before: []try{allow}, call: putWebhook, reverse: deleteWebhook}, {before: []try{allow}, call: putWebhook, reverse: allowWebhooks()}},
 		"DELETE /v1/webhooks/{id}":          {{before: []try{allow, putWebhook}, call: deleteWebhook, reverse: putWebhook}},
 		"PUT /v1/webhook-hosts":             {{call: allow, reverse: allowWebhooks()}},
 		"PUT /v1/operators/{id}":            {{call: suspend(false), reverse: suspend(true)}},
