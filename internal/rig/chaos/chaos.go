@@ -91,6 +91,8 @@ type Result struct {
 	ShiftedQueues int
 	// Races counts the requests that raced a ground stop, a pad or a shift.
 	Races int
+	// ShutOuts counts the drones that kept their sky with a replaced pass.
+	ShutOuts int
 	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
 	Recalled, NoRecords int
 	// Tiers counts the answers that could have had only one tier, and ProgressShown the nodes that had to clear a flight under faults.
@@ -110,6 +112,7 @@ func (r *Result) String() string {
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("judged %d answers about bridged flights, and %d tracks", r.BridgedAnswers, r.Tracks),
 		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
+		fmt.Sprintf("%d drones kept their sky with a replaced pass", r.ShutOuts),
 		fmt.Sprintf("repeated %d calls that a colleague had reversed, shifted %d queues of flights, and judged %d races", r.Reversals, r.ShiftedQueues, r.Races),
 		fmt.Sprintf("%d flights took a detour and repeated their request, %d missions were read back, and %d drones took a way out", r.Detours, r.Missions, r.Exits),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
@@ -300,6 +303,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		trusting.Go(func() { s.retrace(ctx, honest, r.journal) })
 		trusting.Go(func() { s.fetchMissions(ctx, honest, r.journal) })
 	}
+	trusting.Go(func() { s.shutOut(ctx, honest, r.journal) })
 	trusting.Go(func() { s.runRaces(ctx, honest, r.journal) })
 	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {

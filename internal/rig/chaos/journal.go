@@ -57,7 +57,7 @@ type journal struct {
 	bridgedAnswers int
 
 	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries int
-	detours, missions, exits, tracks, shiftedQueues, races                 int
+	detours, missions, exits, tracks, shiftedQueues, shutOuts, races       int
 	zoneAnswers, reversals, timelines, recalled, noRecords, progressShown  int
 }
 
@@ -204,6 +204,7 @@ func (j *journal) result(seed uint64) *Result {
 		BridgedAnswers:  j.bridgedAnswers,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, RevokedPasses: j.revokedPasses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
 		Detours: j.detours, Missions: j.missions, Exits: j.exits, Tracks: j.tracks, ShiftedQueues: j.shiftedQueues, Races: j.races,
+		ShutOuts:    j.shutOuts,
 		ZoneAnswers: j.zoneAnswers, Reversals: j.reversals, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
 	for kind, count := range j.counts {

@@ -41,8 +41,8 @@ type report struct {
 	Answered, Conforming, Doubted bool
 	// Nominal says that the answer called the flight activated.
 	Nominal bool
-	// Gone says that it got 410.
-	Gone bool
+	// Gone says that it got 410, and Held that the answer said it kept its drone's place.
+	Gone, Held bool
 	// Again says that another share has it too, and counts it.
 	Again bool
 
@@ -55,7 +55,7 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 	r := &report{
 		Caller: c.Caller, Raw: c.Raw, ID: c.ID, Sent: c.Sent, Done: c.Done, Dated: c.Sent,
 		Answered: c.success(), Conforming: answer.Get("conforming").Bool(), Nominal: answer.Get("state").Str == stateActivated,
-		Gone: c.Status == http.StatusGone, Doubted: answer.Get("doubt").Str != "",
+		Gone: c.Status == http.StatusGone, Held: answer.Get("error.place_held").Bool(), Doubted: answer.Get("doubt").Str != "",
 	}
 	var point []float64
 	var altitudeM, surfaceM float64

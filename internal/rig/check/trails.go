@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// A closed flight takes reports for an hour, with gaps of under ten minutes. These leave a margin.
+// A closed flight takes reports for an hour at least, with gaps of under ten minutes. These leave a margin.
+// After that, a report is taken if its answer says so.
 const trailLife, trailGap = int64(55 * time.Minute / time.Microsecond), int64(9 * time.Minute / time.Microsecond)
 
 // trail says until when a flight's reports are surely taken, although they get 410.
@@ -39,7 +40,8 @@ func (w *worker) trailOf(f *flight) trail {
 
 func (t *trail) takes(r *report) bool {
 	isInTime := r.Done < min(max(t.open, t.heard)+trailGap, t.open+trailLife)
-	return r.Gone && t.activated < r.Sent && isInTime
+	isTold := r.Held && t.activated != forever
+	return r.Gone && (isTold || t.activated < r.Sent && isInTime)
 }
 
 // hear notes a report that is watched. They come in the order of their dates.

@@ -34,6 +34,13 @@ var trailFaults = []fault{
 		}
 		s.file(rivalAt(4, 18))
 	}},
+	{"a rival is cleared at a drone whose refused report was said to keep its place", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		time.Sleep(20 * time.Minute)
+		at := object{"point": []float64{4.4 / 1000, 45.0005}, "altitude_m": 15, "time": time.Now()}
+		s.exchange("a", http.MethodPost, "/v1/flights/hovering/positions", "", at, http.StatusGone, object{"error": object{"place_held": s.planted}})
+		s.file(rivalAt(4, 20))
+	}},
 	{"a rival is cleared at a cancelled drone whose flight nobody has ended", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
 		if s.cancel(hovering, ok); !s.planted {
