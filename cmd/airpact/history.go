@@ -38,6 +38,9 @@ func historyCommand() *cobra.Command {
 	requireFlags(cmd, "at")
 	cmd.AddCommand(historyVerifyCommand())
 	return o.mapCommand(cmd, func(ctx context.Context, _ []string) error {
+		if o.heights.show != "" && o.heights.show != client.AboveEllipsoid {
+			return errors.New("--show-above: history is shown as it was signed, above the ellipsoid")
+		}
 		areas, err := where.resolve(ctx, o.client)
 		if err != nil {
 			return err
@@ -56,6 +59,9 @@ func historyCommand() *cobra.Command {
 		past.Holdings = slices.CompactFunc(past.Holdings, func(a, b client.Holding) bool { return a.Leaf == b.Leaf })
 		return o.show(past, func(f *features) { f.addReservations(asReservations(past)) }, func() {
 			o.holdings(past)
+			if o.heights.view() != nil && len(past.Holdings) > 0 {
+				o.sayf("These heights are above the ellipsoid, since history is shown as it was signed.")
+			}
 			if !past.Proved {
 				o.sayf("A majority of the present charter's providers have NOT signed this. It was signed under version %d.", past.Proof.CharterVersion)
 			}

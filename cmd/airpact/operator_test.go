@@ -135,3 +135,11 @@ func TestAWatchEndsOnceItsOutputCannotBeWritten(t *testing.T) {
 	require.False(t, gaveUp.Load())
 	require.True(t, removed.Load(), "it takes its subscription away")
 }
+
+func TestHistoryIsNotShownAboveAnotherSurface(t *testing.T) {
+	node, history := answering(http.StatusOK, `{"holdings":[{"id":"a"}]}`), strings.Fields("history --at=-5m --near=1,1")
+	require.ErrorContains(t, runAt(t, node, "", io.Discard, append(history, "--show-above=sea_level")...), "above the ellipsoid")
+	var out strings.Builder
+	require.NoError(t, runAt(t, node, "", &out, append(history, "--above=sea_level", "--ceiling=100")...))
+	require.Contains(t, out.String(), "above the ellipsoid")
+}

@@ -156,8 +156,8 @@ func testCommandsFiles(t *testing.T) {
 	refused(t, "set --above to takeoff", pilots...)
 	refused(t, "--takes-off", append(pilots, "--above=takeoff")...)
 	pilots = append(pilots, "--takes-off=false", "--lands=false")
-	require.Contains(t, airpact(t, append(pilots, "--above=takeoff")...), "48 to 72 m above take-off")
-	require.Contains(t, airpact(t, append(pilots, "--above=takeoff", "--show-above=sea_level")...), "468 to 492 m above sea level")
+	require.Contains(t, airpact(t, append(pilots, "--above=takeoff")...), "50 to 70 m above take-off")
+	require.Contains(t, airpact(t, append(pilots, "--above=takeoff", "--show-above=sea_level")...), "470 to 490 m above sea level")
 	largest := `{"type": "LineString", "coordinates": [[-97.2, 38.3, 500], [-97.2, 38.31, 500]]}`
 	require.Contains(t, airpact(t, "check", saved(t, largest+strings.Repeat("\n", 4<<20-len(largest))), "--speed=15", "--above=ellipsoid", "--ground=370,390"), "360 to 510 m")
 	refused(t, "is empty", "check", saved(t, ""))

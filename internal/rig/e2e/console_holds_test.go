@@ -117,7 +117,7 @@ func noHeightClearsARivalOverThePad(d *desk) {
 	d.planFromPad("under", "38.74")
 	require.NotContains(d.t, d.sees("#verdict", "Blocked: 1 conflict"), "m higher")
 	d.set("altitude_m", "110")
-	d.sees("#verdict", "to 522 m above sea level")
+	d.sees("#verdict", "to 520 m above sea level")
 	d.sees("#verdict h3", "Blocked")
 }
 

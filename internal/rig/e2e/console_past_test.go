@@ -81,7 +81,7 @@ func TestConsoleShowsThePastOverStreetsFromAFile(t *testing.T) {
 	b.screenshot("past")
 	b.set("ceiling", "600")
 	require.Contains(t, b.sees("#selected", "As it was at"), "activated")
-	b.sees("#selected", "530 to 580 m above sea level")
+	b.sees("#selected", "532 to 578 m above sea level")
 	b.click("#selected .card > button")
 	require.Regexp(t, "(?s)Filed.*Activated.*Ended", b.sees("#selected .timeline", "Ended"))
 	b.screenshot("timeline")

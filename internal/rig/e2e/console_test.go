@@ -259,7 +259,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.set("climb_m_s", "2")
 	b.set("descent_m_s", "2")
 	b.set("ground_elevation_m", "400")
-	b.sees("#verdict", "to 472 m above sea level")
+	b.sees("#verdict", "to 470 m above sea level")
 	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
 		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
 	b.sees("#verdict", "Speed") // The last route's speed must not carry over.
@@ -268,7 +268,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.screenshot("missing")
 	b.set("speed_m_s", "15")
 	b.set("ends", "neither")
-	b.sees("#verdict", "588 to 612 m above sea level")
+	b.sees("#verdict", "590 to 610 m above sea level")
 	b.set("flight", "drawn")
 	b.sees("#verdict", "you have another flight with this id")
 	b.set("flight", "dropped")

@@ -2,7 +2,8 @@
 // the take-off or the ground) and the WGS84 ellipsoid, which the index uses.
 //
 // A surface is seldom level under a whole outline, so it is known as a range, and
-// a conversion always rounds outward: the result holds all that the input held.
+// a conversion to the ellipsoid rounds outward: the result holds all that the input
+// may mean. Showing a volume undoes that conversion, so that it can be sent back.
 package heights
 
 import (
@@ -144,18 +145,25 @@ func (s *Site) ToEllipsoid(v *geo.Volume) *geo.FieldError {
 	return err
 }
 
-// FromEllipsoid converts a valid volume's heights to s.Above, to be shown. It
-// leaves out the surface's error, which a plan in such heights is charged when it is filed.
-func (s *Site) FromEllipsoid(v *geo.Volume) *geo.FieldError {
+// FromEllipsoid gives a valid volume the heights above s.Above that ToEllipsoid would turn back into its own.
+// The volume has those heights all over its outline, wherever in its range the surface lies.
+// If there are no such heights, since the surface is unknown or its range is deeper than the volume, it returns false and changes nothing.
+func (s *Site) FromEllipsoid(v *geo.Volume) bool {
 	level, err := s.checkedLevel(v)
-	if err == nil && level != (Level{}) {
-		v.FloorM, v.CeilingM = Outward(v.FloorM-level.HighM, v.CeilingM-level.LowM)
+	if err != nil || level == (Level{}) {
+		return err == nil
 	}
-	return err
+	floorM, ceilingM := inward(v.FloorM, v.CeilingM) // ToEllipsoid gives only whole centimetres.
+	floorM, ceilingM = inward(floorM-level.LowM+level.ErrorM, ceilingM-level.HighM-level.ErrorM)
+	if floorM >= ceilingM || floorM < geo.MinAltitudeM || ceilingM > geo.MaxAltitudeM {
+		return false
+	}
+	v.FloorM, v.CeilingM = floorM, ceilingM
+	return true
 }
 
-// Reaches reports whether a valid volume may lie between two heights above s.Above. Above the sea or the take-off,
-// that is whether FromEllipsoid shows it so. The ground is less sure, so its error counts too.
+// Reaches reports whether a valid volume may lie between two heights above s.Above.
+// The ground is less sure than the sea or the take-off, so only its error counts.
 func (s *Site) Reaches(v *geo.Volume, floorM, ceilingM float64) bool {
 	level, lacking := s.Level(s.Above, v)
 	if s.Above != client.AboveGround {
@@ -180,6 +188,12 @@ func (s *Site) checkedLevel(v *geo.Volume) (Level, *geo.FieldError) {
 func Outward(floorM, ceilingM float64) (float64, float64) {
 	const slack = 1e-6
 	return math.Floor(floorM*100+slack) / 100, math.Ceil(ceilingM*100-slack) / 100
+}
+
+// inward is the opposite of Outward.
+func inward(floorM, ceilingM float64) (float64, float64) {
+	ceilingM, floorM = Outward(ceilingM, floorM)
+	return cmp.Or(floorM, 0), ceilingM // It could be -0.
 }
 
 // Buried reports whether the ground is known under a volume, and all of it is above the volume's ceiling.

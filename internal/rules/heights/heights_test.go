@@ -98,8 +98,8 @@ func TestConversions(t *testing.T) {
 		v, site := at(-90.220845, 38.628155, 30), Site{Datum: test.datum}
 		require.Nil(t, site.ToEllipsoid(v))
 		require.InDeltaSlice(t, test.want[:], []float64{v.FloorM, v.CeilingM}, 0.1, "%+v", test.datum)
-		require.Nil(t, site.FromEllipsoid(v))
-		require.True(t, v.FloorM <= 60 && v.FloorM >= 40 && v.CeilingM >= 90 && v.CeilingM <= 110, "%+v", v)
+		require.True(t, site.FromEllipsoid(v))
+		require.InDeltaSlice(t, []float64{60, 90}, []float64{v.FloorM, v.CeilingM}, 0.011, "%+v", test.datum)
 	}
 	for want, datum := range map[string]client.Datum{
 		"above: must be":                     {Above: "agl"},
@@ -135,4 +135,27 @@ func TestTheNodesRoundAPointBoundItsSeaLevel(t *testing.T) {
 			require.True(t, float64(lowM)-1e-6 <= m && m <= float64(highM) && highM-lowM <= 15, "at %d, %d: %v is not in %d to %d", lng, lat, m, lowM, highM)
 		}
 	}
+}
+
+func TestAShownVolumeIsTheSameSkyWhenItIsSentBack(t *testing.T) {
+	random, shown := rand.New(rand.NewPCG(1, 2)), 0
+	for range 2000 {
+		lowM := 500 * random.Float64()
+		ground := []float64{lowM, lowM + 60*random.Float64()}
+		for _, datum := range []client.Datum{
+			{Above: "sea_level"}, {Above: "sea_level", GeoidM: new(lowM / 10)}, {Above: "takeoff", TakeoffElevationM: &lowM},
+			{Above: "ground", GroundM: ground}, {Above: "ground", GroundElevationM: ground},
+		} {
+			held, site := at(360*random.Float64()-180, 160*random.Float64()-80, 5000*random.Float64()+1), Site{Datum: datum}
+			held.FloorM, held.CeilingM = Outward(lowM, lowM+100*random.Float64())
+			back := *held
+			if site.FromEllipsoid(&back) {
+				require.Less(t, back.FloorM, back.CeilingM)
+				require.Nil(t, site.ToEllipsoid(&back))
+				shown++
+			}
+			require.Equal(t, *held, back, "%+v", datum)
+		}
+	}
+	require.Greater(t, shown, 7500)
 }

@@ -197,7 +197,7 @@ func inView(answer []byte, view *heights.Site) []byte {
 }
 
 // showVolume makes a volume say what its heights are above. A write has been
-// decided by now, so one over unknown ground is not refused: it stays on the ellipsoid.
+// decided by now, so one that has no such heights is not refused: it stays on the ellipsoid.
 func showVolume(v *client.Volume, view *heights.Site) {
 	shape := geo.Volume{FloorM: v.FloorM, CeilingM: v.CeilingM}
 	if v.Circle != nil {
@@ -207,7 +207,7 @@ func showVolume(v *client.Volume, view *heights.Site) {
 		shape.Polygon = append(shape.Polygon, geo.LngLat{Lng: at[0], Lat: at[1]})
 	}
 	v.Datum = &client.Datum{Above: client.AboveEllipsoid}
-	if view.FromEllipsoid(&shape) == nil {
+	if view.FromEllipsoid(&shape) {
 		v.FloorM, v.CeilingM, v.Datum = shape.FloorM, shape.CeilingM, &view.Datum
 	}
 }

@@ -44,10 +44,10 @@ func TestHeightsAboveSeaLevelAndTheTakeOff(t *testing.T) {
 	shown, err := pilot.Flight(t.Context(), "f")
 	require.NoError(t, err)
 	require.Equal(t, &takeoff, shown.Volumes[0].Datum)
-	requireHeights(t, shown.Volumes[0], 58, 92)
+	requireHeights(t, shown.Volumes[0], 60, 90)
 	require.JSONEq(t, string(request.Details), string(shown.Details))
 	blocked := failure(t, http.StatusConflict, errOf(pilot.File(t.Context(), "g", plan(pad(3)))))
-	requireHeights(t, blocked.Conflicts[0].Volumes[len(blocked.Conflicts[0].Volumes)-1], 92.9, 122.9)
+	requireHeights(t, blocked.Conflicts[0].Volumes[len(blocked.Conflicts[0].Volumes)-1], 94.9, 120.9)
 
 	for ceilingM, want := range map[float64]int{50: 0, 65: 1} {
 		found, err := pilot.Query(t.Context(), client.Area{Circle: pad(1).Circle, CeilingM: &ceilingM, Datum: &takeoff})
@@ -85,7 +85,7 @@ func TestHeightsAboveTheProvidersTiles(t *testing.T) {
 	requireHeights(t, file(t, n.operator, "f", plan(raised(pad(1), 60, 90, ground))).Volumes[0], 328.1, 368.1)
 	shown, err := n.operator.WithHeights(ground).Flight(t.Context(), "f")
 	require.NoError(t, err)
-	requireHeights(t, shown.Volumes[0], 55, 95)
+	requireHeights(t, shown.Volumes[0], 60, 90)
 
 	route := &client.Route{Waypoints: [][]float64{{0.05, 0.02, 60}, {0.15, 0.02, 60}}, Depart: departure, SpeedMS: new(20.0)}
 	require.Contains(t, failure(t, http.StatusBadRequest, errOf(n.operator.RouteVolumes(t.Context(), route))).Message, "beneath the ground")
@@ -96,6 +96,23 @@ func TestHeightsAboveTheProvidersTiles(t *testing.T) {
 	require.NoError(t, err)
 	for _, v := range made.Volumes {
 		requireHeights(t, v, 318, map[bool]float64{false: 348.1, true: 604.1}[v.Polygon[0][0] < 0.1009 && v.Polygon[1][0] > 0.0991])
+	}
+}
+
+func TestAFlightThatIsShownAndSentBackHoldsTheSameSky(t *testing.T) {
+	n := serveOne(t)
+	ground := client.Datum{Above: client.AboveGround, GroundElevationM: []float64{80, 120}}
+	held := file(t, n.operator, "f", plan(raised(pad(1), 40, 60, ground), pad(2)))
+	for _, view := range []client.Datum{ground, {Above: client.AboveSeaLevel}, {Above: client.AboveTakeoff, TakeoffElevationM: new(100.0)}} {
+		shown, err := n.operator.WithHeights(view).Flight(t.Context(), "f")
+		require.NoError(t, err)
+		if view.Above == client.AboveGround {
+			requireHeights(t, shown.Volumes[0], 40, 60)
+			require.Equal(t, client.AboveEllipsoid, shown.Volumes[1].Above, "it has no height above the ground all over")
+		}
+		back, err := n.operator.Change(t.Context(), "f", shown.Token, plan(shown.Volumes...))
+		require.NoError(t, err)
+		require.Equal(t, held.Volumes, back.Volumes, view.Above)
 	}
 }
 
@@ -123,10 +140,10 @@ func TestARoutesListsAreBounded(t *testing.T) {
 }
 
 // Sea level differs by metres across a wide area, and no flight may be listed for that.
-func TestAQueryAboveSeaLevelListsWhatItWouldShowAtThoseHeights(t *testing.T) {
+func TestAQueryAboveSeaLevelListsWhatHoldsThoseHeights(t *testing.T) {
 	n, sea := serveOne(t), client.Datum{Above: client.AboveSeaLevel}
 	var inside []string
-	for number, floorM := range []float64{200, 278, 281, 313, 315, 318} { // Each is shown from 2 m lower, to 22 m higher.
+	for number, floorM := range []float64{200, 278, 281, 313, 315, 318} { // Each holds from 2 m lower, to 22 m higher.
 		f := file(t, n.operator, fmt.Sprint("f", number), plan(raised(pad(number), floorM, floorM+20, sea)))
 		if floorM == 281 || floorM == 313 {
 			inside = append(inside, f.Reservation)

@@ -88,9 +88,11 @@ func (f *filter) hasHeightsOf(plan *geo.Plan, i int) bool {
 	if floorM, ceilingM := plan.Altitudes(i); within(floorM+seaReachM, ceilingM-seaReachM) {
 		return true
 	}
-	v := plan.Volume(i)
-	_ = (&heights.Site{Datum: client.Datum{Above: client.AboveSeaLevel}}).FromEllipsoid(&v) // Sea level needs no option.
-	return within(v.FloorM, v.CeilingM)
+	v, sea := plan.Volume(i), heights.Site{Datum: client.Datum{Above: client.AboveSeaLevel}}
+	if sea.FromEllipsoid(&v) {
+		return within(v.FloorM, v.CeilingM)
+	}
+	return sea.Reaches(&v, f.FloorM, f.CeilingM)
 }
 
 // picture is what a view holds. Providers are given by their place in Providers.

@@ -37,11 +37,17 @@ export function times(spans: Timed[]): string {
   return end < noEnd ? `${clock(start)} to ${clock(end)}` : `${start > now() ? `from ${clock(start)} ` : ""}until it is lifted`;
 }
 
+/** A volume that is thinner than the doubt about sea level is not given above it. */
 export function altitudes(volumes: Volume[]): string {
+  const [thin, others] = [volumes.filter((v) => v.above === "ellipsoid"), volumes.filter((v) => v.above !== "ellipsoid")];
+  return [others.length > 0 && altitudesAbove("sea level", others), thin.length > 0 && altitudesAbove("the ellipsoid", thin)].filter(Boolean).join(", and ");
+}
+
+function altitudesAbove(surface: string, volumes: Volume[]): string {
   const [floor, ceiling] = [Math.round(Math.min(...volumes.map((v) => v.floor_m))), Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))];
   const hasFloor = floor > -900, hasCeiling = ceiling < 29_000; // Only a restriction reaches further.
-  if (hasFloor && hasCeiling) return `${floor} to ${ceiling} m above sea level`;
-  return hasFloor ? `from ${floor} m above sea level` : hasCeiling ? `up to ${ceiling} m above sea level` : "every height";
+  if (hasFloor && hasCeiling) return `${floor} to ${ceiling} m above ${surface}`;
+  return hasFloor ? `from ${floor} m above ${surface}` : hasCeiling ? `up to ${ceiling} m above ${surface}` : "every height";
 }
 
 /** A waypoint as the API gives it, with its latitude first. */

@@ -7,6 +7,7 @@ export interface Volume {
   circle?: { center: LngLat; radius_m: number };
   floor_m: number;
   ceiling_m: number;
+  above?: string;
   start: string;
   end: string;
 }
