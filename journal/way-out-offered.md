@@ -25,7 +25,7 @@ Sixty drones that were caught at random each got an exit within 10% of the short
 | A drone 4 m above its pad was sent 350 m at that height | The check of height knew only tiles and the route's options. A mission's home is in its file, and a line's pad is its first point | With neither, it goes by the nearest pad that the route rises from or comes down on |
 | An exit led through the mission's own exclusion fence | Only detours looked at fences | Both use one test. An exit's path has no margin, or a drone beside a fence could only land |
 
-A flight that was filed as volumes says nothing of the ground, so without tiles its exit can still be low.
+[a-way-out-is-the-granted-flight.md](a-way-out-is-the-granted-flight.md) has since replaced the nearest pad, and the exits of flights that were filed as volumes.
 
 ## What is left
 

@@ -91,3 +91,21 @@ func TestCheckJudgesAChangeAsFlyWouldFileIt(t *testing.T) {
 	require.Empty(t, flight)
 	require.ErrorContains(t, check("--replace"), "needs the flight's --id")
 }
+
+func TestExitAsksOnUntilANodeKnowsWhetherThereIsAWayOut(t *testing.T) {
+	var asked []string
+	node := func(w http.ResponseWriter, r *http.Request) {
+		switch asked = append(asked, r.URL.RawQuery); len(asked) {
+		case 1:
+			answering(200, `{"way_out_unknown":true}`)(w, r)
+		case 2:
+			answering(503, `{"error":"no_position"}`)(w, r)
+		default:
+			answering(200, `{"leaving":{"kind":"landing","waypoints":[[1,2,3]],"taken":true}}`)(w, r)
+		}
+	}
+	var out strings.Builder
+	require.NoError(t, runAt(t, node, "", &out, "exit", "f"))
+	require.Equal(t, []string{"", "way_out=true", "way_out=true"}, asked)
+	require.Equal(t, 1, strings.Count(out.String(), "WAY OUT now: come straight down from 1.0000000,2.0000000,3"))
+}

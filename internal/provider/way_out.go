@@ -4,10 +4,14 @@ package provider
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/fail"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -17,41 +21,70 @@ import (
 // wayOutWork bounds the search for the closures' edges, at about a nanosecond a unit.
 const wayOutWork = 20_000_000
 
-// WayOutOf returns the shortest way out that a dry run clears, for a flight that has just been read.
-// It returns nil if the drone is not caught, is leaving already, or no way is found in time: the read serves without one.
-func WayOutOf(ctx context.Context, p *Provider, f *Flight, terrain *heights.Terrain) *detour.WayOut {
+// WaysOut is what a read of a flight says of the closures that have come over its drone.
+type WaysOut struct {
+	// Offer is the best way out that a dry run clears. It is nil if the drone is not caught, is leaving already, or has none.
+	Offer *detour.WayOut
+	// Unknown, unless it is nil, is why this node cannot say whether there is one. The read serves all the same.
+	Unknown error
+	// Leaving is the way out that the flight has taken, until that ends.
+	Leaving *client.WayOut
+}
+
+// WaysOutOf is for a flight that has just been read.
+func WaysOutOf(ctx context.Context, p *Provider, f *Flight, terrain *heights.Terrain) (ways WaysOut) {
 	e := f.Entry
-	if !e.State.Flying() || len(f.Flags) == 0 {
-		return nil
-	}
-	at, err := p.Reports.Heard(e.ID)
-	if err != nil {
-		return nil
-	}
 	closures := slices.DeleteFunc(slices.Clone(f.Flags), func(flag *index.Entry) bool { return flag.Kind == index.Reservation })
-	if !slices.ContainsFunc(closures, func(closure *index.Entry) bool { return !e.IsLeaving(closure) }) {
-		return nil
+	if !e.State.Flying() || len(closures) == 0 && !e.WasChangedInAir() {
+		return ways
 	}
-	ctx, cancel := context.WithTimeout(admission.Computing(ctx), adviceTime)
+	ctx, cancel := context.WithTimeout(ctx, adviceTime)
 	defer cancel()
-	reader, change := p.index.Reader(ctx), index.Commit{ID: e.ID, Priority: e.Priority, Plan: e.Plan}
-	if p.Reports.Locate(reader, &change) != nil || change.Drone == nil {
-		return nil
+	origin, err := p.originOf(ctx, e)
+	if err != nil {
+		if len(closures) > 0 {
+			ways.Unknown = err
+		}
+		return ways
 	}
-	caught := detour.Caught{At: at.Point, AltitudeM: at.AltitudeM, Now: time.UnixMicro(p.index.Present()), Plan: e.Plan, Terrain: terrain}
-	if caught.Route, err = p.records.Granted(e); err != nil {
-		return nil
+	if way := origin.WayOut; way != nil && way.Until.UnixMicro() > p.index.Present() {
+		ways.Leaving, way.Taken = way, true
+		if slices.ContainsFunc(closures, func(closure *index.Entry) bool { return closure.Granted > e.Granted }) {
+			way.Breaks = append(way.Breaks, client.BreaksClosure)
+		}
+	}
+	if slices.ContainsFunc(closures, func(closure *index.Entry) bool { return !e.IsLeaving(closure) }) {
+		ways.Offer, ways.Unknown = p.offerWayOut(ctx, e, closures, origin, terrain)
+	}
+	return ways
+}
+
+func (p *Provider) offerWayOut(ctx context.Context, e *index.Entry, closures []*index.Entry, origin records.Origin, terrain *heights.Terrain) (*detour.WayOut, error) {
+	at, drone, err := p.Reports.Caught(ctx, e, closures)
+	if drone == nil {
+		return nil, err
+	}
+	caught := detour.Caught{
+		At: at.Point, AltitudeM: at.AltitudeM, Now: time.UnixMicro(p.index.Present()), Plan: e.Plan,
+		Route: origin.Route, LeftItsGround: origin.LeftItsGround, Terrain: terrain,
 	}
 	for _, closure := range closures {
 		caught.Closures = append(caught.Closures, closure.Plan)
 	}
+	reader, change := p.index.Reader(admission.Computing(ctx)), index.Commit{ID: e.ID, Priority: e.Priority, Drone: drone}
 	for way := range caught.WaysOut(geo.NewMeter(wayOutWork)) {
 		change.Plan = way.Plan
 		if v, err := reader.Check(p.id, &change); err != nil {
-			return nil
+			return nil, fail.New(http.StatusServiceUnavailable, "unavailable", "this node could not look for a way out in time: try again")
 		} else if v.Outcome == index.Done {
-			return way
+			if p.keepsDirections() {
+				way.Directions = way.Encode()
+			}
+			return way, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
+
+// keepsDirections reports whether every node takes the directions of a way out. Delete it once the oldest live version is 7.
+func (p *Provider) keepsDirections() bool { return p.index.PoolVersion() >= 7 }

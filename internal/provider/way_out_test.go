@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/pads"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -21,7 +22,7 @@ import (
 func (w world) caughtBy(a *node, change func(*client.Route)) {
 	line := &client.Route{
 		Waypoints: [][]float64{{0.01, 0, 125}, {0.04, 0, 125}}, Above: client.AboveEllipsoid, TakesOff: new(false), Lands: new(false),
-		SpeedMS: new(15.0), Depart: time.Now(),
+		GroundM: []float64{50, 60}, SpeedMS: new(15.0), Depart: time.Now(),
 	}
 	change(line)
 	flights, err := route.Fly((*route.Request)(line), nil)
@@ -47,11 +48,17 @@ func (w world) disc(lng, lat, radiusM float64) *geo.Plan {
 }
 
 func (w world) wayOut(a *node) *detour.WayOut {
-	return provider.WayOutOf(w.ctx(), a.Provider, w.read(a, "f"), nil)
+	ways := w.waysOut(a)
+	require.NoError(w, ways.Unknown)
+	return ways.Offer
+}
+
+func (w world) waysOut(a *node) provider.WaysOut {
+	return provider.WaysOutOf(w.ctx(), a.Provider, w.read(a, "f"), nil)
 }
 
 func (w world) take(a *node, way *detour.WayOut) {
-	w.file(a, operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: way.Plan}))
+	w.file(a, operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: way.Plan, WayOut: detour.WayOf(way.Directions, way.Plan)}))
 }
 
 func TestACaughtDroneIsOfferedTheShortestWayOut(t *testing.T) {
@@ -137,4 +144,74 @@ func TestNoWayOutIsOfferedToAnAeroplaneOrFromAnOldReport(t *testing.T) {
 			require.Nil(w, w.wayOut(a))
 		})
 	}
+}
+
+func TestAWayOutIsShownOnceTakenAndASecondKeepsTheRoute(t *testing.T) {
+	inPool(t, options{BookVersion: 6}, func(w world) {
+		a := w.Node("alpha-1")
+		w.caughtBy(a, func(r *client.Route) { r.SpeedMS, r.MarginM = new(7.0), new(20.0) })
+		first := w.wayOut(a)
+		w.take(a, first)
+		w.wait(55 * time.Second)
+		hover := at(first.Waypoints[1][0])
+		w.report(a, hover)
+		leaving := w.waysOut(a).Leaving
+		require.Equal(w, []any{first.Waypoints, true}, []any{leaving.Waypoints, leaving.Taken})
+
+		_, _, err := a.Restrict(w.ctx(), provider.Caller{Operator: "fire", Authority: providertest.Authority}, index.ID{2}, "", w.disc(hover.Point.Lng, 0.001, 300), index.Notice{})
+		require.NoError(w, err)
+		w.wait(time.Second)
+		w.report(a, at(hover.Point.Lng))
+		ways := w.waysOut(a)
+		require.Contains(w, ways.Leaving.Breaks, client.BreaksClosure)
+		require.Equal(w, []any{client.WayExit, 7.0, 20.0}, []any{ways.Offer.Kind, ways.Offer.SpeedMS, ways.Offer.MarginM})
+	})
+}
+
+func TestAnAeroplaneStaysOneThroughChangesToVolumes(t *testing.T) {
+	inPool(t, options{BookVersion: 6}, func(w world) {
+		a := w.Node("alpha-1")
+		w.caughtBy(a, func(r *client.Route) { r.Aircraft = "aeroplane" })
+		volumes := w.read(a, "f").Entry.Plan.Volumes()
+		shorter, err := geo.NewPlan(volumes[:len(volumes)-1])
+		require.NoError(w, err)
+		w.file(a, operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: shorter}))
+		w.file(a, operator, "f", &provider.Request{Plan: shorter}) // A repeat needs no token.
+		for lng := 0.0105; lng < 0.018; lng += 0.000135 {          // The sweep passes meanwhile.
+			w.wait(time.Second)
+			w.report(a, at(lng))
+			require.Nil(w, w.wayOut(a))
+		}
+	})
+}
+
+func TestANodeThatHasMissedAReportOffersNoWayOutFromAnOlderOne(t *testing.T) {
+	inPool(t, options{BookVersion: 6, Nodes: 2}, func(w world) {
+		taker, reader := w.Node("alpha-1"), w.Node("alpha-2")
+		w.caughtBy(taker, func(*client.Route) {})
+		w.wait(time.Second)
+		require.Equal(w, 0.0105, w.wayOut(reader).Waypoints[0][0])
+		taker.DropMessages(func(string) bool { return true })
+		w.report(taker, at(0.01055)) // It is in the same volume.
+		ways := w.waysOut(reader)
+		require.Nil(w, ways.Offer)
+		require.ErrorContains(w, ways.Unknown, "missed the drone's last report")
+		require.Equal(w, 0.01055, w.wayOut(taker).Waypoints[0][0])
+	})
+}
+
+func TestKnownIssueACaughtAeroplaneCannotTurnAway(t *testing.T) {
+	inPool(t, options{BookVersion: 6}, func(w world) {
+		a := w.Node("alpha-1")
+		var back client.Route
+		w.caughtBy(a, func(r *client.Route) {
+			r.Aircraft, r.SpeedMS, r.Waypoints[0][0], r.Depart = "aeroplane", new(20.0), 0.001, time.Now().Add(-50*time.Second)
+			back = *r
+		})
+		back.Waypoints, back.MarginM, back.Depart = [][]float64{{0.0105, 0, 125}, {0.001, 0, 125}}, new(5.0), time.Now()
+		flights, err := route.FlyAloft((*route.Request)(&back), nil)
+		require.NoError(w, err)
+		_, _, err = a.File(w.ctx(), operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: flights[0].Plan}))
+		known.Issue(w, err == nil, "it cannot turn back to the nearest edge: %v", err)
+	})
 }

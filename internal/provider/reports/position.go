@@ -107,15 +107,20 @@ func (d *Desk) Heard(id index.ID) (Position, error) {
 	return at.Position, nil
 }
 
+// lastHeard returns the zero position if there is none.
+func (d *Desk) lastHeard(id index.ID) heardPosition {
+	s := &d.positions
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reports[id]
+}
+
 // Locate sets a change's Drone, if that needs a way out of a restriction or a hazard.
 // A node that has missed the drone's report would refuse what its sibling grants, so it gives no verdict.
 func (d *Desk) Locate(r *index.Reader, change *index.Commit) error {
-	s := &d.positions
-	s.mu.Lock()
-	last := s.reports[change.ID]
-	s.mu.Unlock()
+	last := d.lastHeard(change.ID)
 	if change.Drone = r.Trapped(change.ID, last.exact(), time.Since(last.came).Microseconds()); r.NeedsPosition(d.id, change, last.Time) {
-		return fail.New(http.StatusServiceUnavailable, "no_position", "this node has missed the drone's last report: try another node, or report again")
+		return errNoPosition
 	}
 	return nil
 }

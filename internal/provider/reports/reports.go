@@ -221,6 +221,9 @@ func (r *Report) judge(e *index.Entry) (judgement, error) {
 	case doubted:
 		t.Doubt = jumpDoubt
 	}
+	if sight.Stands != 0 && r.mayBeCaught(e) {
+		sight.Stands, needed = 0, true
+	}
 	return judgement{t, sight, needed || r.showsNewPass(e)}, nil
 }
 

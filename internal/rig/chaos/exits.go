@@ -36,17 +36,22 @@ func (s *street) exitRound(ctx context.Context, round int, j *journal) error {
 	authority, home := s.providers[0].unrecorded, s.providers[rand.N(len(s.providers))].unrecorded
 	flight, closure, now := uuid.NewString(), uuid.NewString(), time.Now().Truncate(time.Second)
 	drone := client.LngLat{math.Remainder(s.centre[0]+apartDegrees*float64(round%slots), 360), s.centre[1] - 2*awayDegrees}
-	around := func(at client.LngLat, radiusM float64) client.Volume {
-		return client.Volume{Circle: &client.Circle{Center: at, RadiusM: radiusM}, FloorM: altitudeM - 20, CeilingM: altitudeM + 20, Start: now, End: now.Add(10 * time.Minute)}
+	here := []float64{drone[0], drone[1], altitudeM}
+	hover := &client.Route{
+		Waypoints: [][]float64{here, here}, Stops: []client.Stop{{HoverS: 600}}, Above: client.AboveEllipsoid, GroundM: []float64{400, 410},
+		TakesOff: new(false), Lands: new(false), SpeedMS: new(10.0), Depart: now,
 	}
-	if _, err := home.File(ctx, flight, planOf(around(drone, 30))); err != nil {
+	if _, err := home.File(ctx, flight, client.FlightRequest{Route: hover}); err != nil {
 		return err
 	}
 	defer func() { _, _ = home.End(ctx, flight) }()
 	if _, err := home.Activate(ctx, flight); err != nil {
 		return err
 	}
-	closed := around(client.LngLat{drone[0], drone[1] + 300.0/degreeM}, 500)
+	closed := client.Volume{
+		Circle: &client.Circle{Center: client.LngLat{drone[0], drone[1] + 300.0/degreeM}, RadiusM: 500},
+		FloorM: altitudeM - 20, CeilingM: altitudeM + 20, Start: now, End: now.Add(10 * time.Minute),
+	}
 	defer func() { _ = authority.DeleteRestriction(ctx, closure) }()
 	if _, err := authority.PutRestriction(ctx, closure, "", client.RestrictionRequest{Volumes: []client.Volume{closed}}); err != nil {
 		return err

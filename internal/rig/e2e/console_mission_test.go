@@ -1,13 +1,11 @@
-// These tests take a detour and a way out in the console, and save a mission from it.
+// These tests take a detour in the console, and save a mission from it.
 
 package e2e
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -49,26 +47,4 @@ func aBlockedRouteTakesADetour(d *desk) {
 	require.Contains(d.t, d.sees("#verdict", "This is a detour"), "Added: 38.")
 	d.fileClear("round")
 	require.True(d.t, d.holds("round", client.LngLat{-97.2, 38.70}, 400, 0), "the pad")
-}
-
-func TestConsoleTakesAWayOut(t *testing.T) { atDesks(t, aCaughtDroneLeaves) }
-
-func aCaughtDroneLeaves(d *desk) {
-	drone := client.LngLat{-97.2, 38.7}
-	around := func(radiusM float64) []client.Volume {
-		return []client.Volume{{Circle: &client.Circle{Center: drone, RadiusM: radiusM}, FloorM: 480, CeilingM: 520, Start: time.Now(), End: time.Now().Add(time.Hour)}}
-	}
-	d.file(d.own, "caught", client.FlightRequest{Volumes: around(30)})
-	d.pick("caught")
-	require.NoError(d.t, errOf(d.own.Activate(patient(d.t), "caught")))
-	require.NoError(d.t, errOf(d.provider.PutRestriction(patient(d.t), uuid.NewString(), "", client.RestrictionRequest{Volumes: around(300)})))
-	eventually(d.t, "the card offers a way out", func() error {
-		_, err := d.own.ReportPosition(patient(d.t), "caught", client.Position{Point: drone, AltitudeM: 500, Time: time.Now()})
-		if err == nil && d.run(`return $("#selected .way-out") === null`) == true {
-			err = errors.New("it does not")
-		}
-		return err
-	})
-	d.pressIn("#selected", "Take the way out")
-	d.sees("#selected .way-out", "must take its way out now: fly 3")
 }

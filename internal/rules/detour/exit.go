@@ -2,6 +2,9 @@ package detour
 
 // This file draws the ways by which a drone may leave the closures that have come over it. The index decides which
 // it may have (index/way_out.go), so these are only proposals: straight and level to just outside, or straight down.
+//
+// A way out is the granted route with another path. It has that route's speeds and margins, or says which it breaks.
+// A flight with no route has told nothing of its speed or its ground, so it can only be sent straight down.
 
 import (
 	"cmp"
@@ -10,8 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/golang/geo/r2"
-
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -19,18 +20,14 @@ import (
 )
 
 const (
-	exitHeadings = 32
-	// mostExits is how many are proposed before a landing.
-	mostExits = 16
-	// An exit ends beyondM outside, which leaves room for its margin, and hovers there while its operator files the rest.
-	beyondM, exitHoverS = 50, 120
-	longestExitM        = 20_000
-	// For a flight that was filed as volumes, the aircraft is taken to have these speeds.
-	usualSpeedMS, usualDescentMS = 10.0, 1.5
-	// unknownDropM is how far a landing goes down if the ground is unknown.
-	unknownDropM = 150
+	// An exit hovers for exitHoverS while its operator files the rest.
+	exitHoverS = 120
+	// usualDescentMS is the autopilots' default, for a flight that has given no rate.
+	usualDescentMS = 1.5
 	// The order takes time to reach the drone. So a way out keeps the old volumes that open within keptAhead, until keptFor has passed.
 	keptAhead, keptFor = 15 * time.Second, time.Minute
+	// A closure has room for margins of roomyMarginM and roomyVerticalM, and for a landing that takes roomyLanding, wherever the drone is in it.
+	roomyMarginM, roomyVerticalM, roomyLanding = 45, 30, 175 * time.Second
 )
 
 // Caught is a drone inside some closures.
@@ -38,11 +35,12 @@ type Caught struct {
 	At        geo.LngLat
 	AltitudeM float64
 	Now       time.Time
-	// Plan is the flight's, and Route is what that was made from, or nil.
-	Plan     *geo.Plan
-	Route    *client.Route
-	Closures []*geo.Plan
-	Terrain  *heights.Terrain
+	Plan      *geo.Plan
+	// Route is the last that the flight was granted, or nil. LeftItsGround says that it has since had a plan that may be over other ground.
+	Route         *client.Route
+	LeftItsGround bool
+	Closures      []*geo.Plan
+	Terrain       *heights.Terrain
 }
 
 // WayOut is a proposal. Its own Volumes are left empty.
@@ -51,144 +49,136 @@ type WayOut struct {
 	Plan *geo.Plan
 }
 
-// WaysOut yields exits from the shortest on, and then a landing. It yields none for an aircraft that may be unable to hover.
+// WaysOut yields exits from the best on, and then landings. It yields none for a route whose aircraft may be unable to hover.
 // It finds no more exits once m is over.
 func (c *Caught) WaysOut(m *geo.Meter) iter.Seq[*WayOut] {
 	return func(yield func(*WayOut) bool) {
-		bounds := route.Bounds{Hovers: true}
-		if c.Route != nil {
-			bounds = route.BoundsOf((*route.Request)(c.Route), c.Terrain)
-		}
-		if !bounds.Hovers {
+		s := c.newEscape()
+		if !s.bounds.Hovers || !s.propose(m, yield) {
 			return
 		}
-		own := cmp.Or(c.Route, new(client.Route))
-		site := heights.Site{Terrain: c.Terrain, Datum: client.Datum{
-			GeoidM: own.GeoidM, TakeoffElevationM: own.TakeoffElevationM, GroundM: own.GroundM, GroundElevationM: own.GroundElevationM,
-		}}
-		chart, here := route.NewChart(c.At), []float64{c.At.Lng, c.At.Lat, c.AltitudeM}
-		line := client.Route{
-			Above: client.AboveEllipsoid, Depart: c.Now.Truncate(time.Second), TakesOff: new(false),
-			SpeedMS: cmp.Or(own.SpeedMS, new(usualSpeedMS)), ClimbMS: cmp.Or(own.DescentMS, new(usualDescentMS)), DescentMS: own.DescentMS,
-		}
-		fences := fencesOf(bounds.Fences, chart)
-		ends := slices.DeleteFunc(c.exitEnds(chart, m), func(end r2.Point) bool {
-			return bounds.HasOddFence || !exitKeeps(fences, end) || !c.clearsGround(&site, &bounds, chart, end)
-		})
-		for _, end := range ends[:min(len(ends), mostExits)] {
-			exit, at := line, chart.Position(end)
-			exit.Waypoints, exit.Lands = [][]float64{here, {at.Lng, at.Lat, c.AltitudeM}}, new(false)
-			exit.Stops = []client.Stop{{Waypoint: 1, HoverS: exitHoverS}}
-			if way := c.fly(&exit, client.WayOut{Kind: client.WayExit, HoverS: exitHoverS, DistanceM: math.Round(end.Norm())}); way != nil && !yield(way) {
-				return
-			}
-		}
-		line.Waypoints, line.Lands, line.GroundM = [][]float64{here, here}, new(true), slices.Repeat([]float64{c.lowestGroundM(&site)}, 2)
-		if way := c.fly(&line, client.WayOut{Kind: client.WayLanding}); way != nil {
-			yield(way)
+		if s.narrow() {
+			s.propose(m, yield)
 		}
 	}
 }
 
-// exitEnds returns the first place on each heading that is well outside the closures, from the nearest on.
-func (c *Caught) exitEnds(chart *route.Chart, m *geo.Meter) (ends []r2.Point) {
-	now := c.Now.UnixMicro()
-	there := geo.Extent{
-		FloorM: c.AltitudeM - route.DefaultVerticalMarginM, CeilingM: c.AltitudeM + route.DefaultVerticalMarginM, Start: now, End: now + time.Hour.Microseconds(),
-	}
-	var shapes []*shape
-	for _, closure := range c.Closures {
-		for i := range closure.Len() {
-			if closure.Extent(i).Meets(there) && m.Spend(obstacleWork) {
-				v := closure.Volume(i)
-				shapes = append(shapes, shapeOf(&v, chart))
-				m.Spend(vertexWork * len(v.Polygon))
-			}
-		}
-	}
-	isClosed := func(at r2.Point) bool {
-		p := probeOf(&route.Slice{A: at, B: at, ReachM: beyondM}, 0)
-		return slices.ContainsFunc(shapes, func(sh *shape) bool {
-			if !m.Spend(glanceWork) || !sh.box.meets(p.box) {
-				return false
-			}
-			meets, steps := p.meets(sh)
-			m.Spend(edgeWork * steps)
-			return meets
-		})
-	}
-	for heading := range exitHeadings {
-		east, north := math.Sincos(2 * math.Pi * float64(heading) / exitHeadings)
-		along, aheadM := r2.Point{X: east, Y: north}, float64(beyondM)
-		for aheadM <= longestExitM && isClosed(along.Mul(aheadM)) {
-			aheadM += 5 + aheadM/50
-		}
-		if aheadM <= longestExitM && !m.Over() {
-			ends = append(ends, along.Mul(aheadM))
-		}
-	}
-	slices.SortStableFunc(ends, func(a, b r2.Point) int { return cmp.Compare(a.Norm(), b.Norm()) })
-	return ends
+// escape is the search for a way out with one set of margins.
+type escape struct {
+	*Caught
+	bounds route.Bounds
+	site   heights.Site
+	chart  *route.Chart
+	// line has the granted route's options, and no path. Its margins are all given.
+	line client.Route
+	// breaks is what line has given up.
+	breaks []string
 }
 
-// exitKeeps reports whether the way to a place, and a hover there, keep a mission's fences. The way
-// has no margin, since a drone that is caught close by a fence must still be able to fly away from it.
-func exitKeeps(fences []fence, end r2.Point) bool {
-	for _, f := range fences {
-		for _, part := range []route.Slice{{B: end}, {A: end, B: end, ReachM: route.DefaultMarginM}} {
-			if isKept, _ := f.isKeptBy(&part); !isKept {
-				return false
-			}
-		}
+func (c *Caught) newEscape() *escape {
+	s, own := &escape{Caught: c, bounds: route.Bounds{Hovers: true}, chart: route.NewChart(c.At)}, cmp.Or(c.Route, new(client.Route))
+	if c.Route != nil {
+		s.bounds = route.BoundsOf((*route.Request)(own), c.Terrain)
 	}
-	return true
+	if s.site.Terrain = c.Terrain; !c.LeftItsGround {
+		s.site.Datum = client.Datum{GeoidM: own.GeoidM, GroundM: own.GroundM, GroundElevationM: own.GroundElevationM}
+	}
+	s.line = client.Route{
+		Above: client.AboveEllipsoid, Depart: c.Now.Truncate(time.Second), TakesOff: new(false),
+		ClimbMS: cmp.Or(own.ClimbMS, new(usualDescentMS)), DescentMS: own.DescentMS, SpeedTolerance: own.SpeedTolerance,
+		MarginM: cmp.Or(own.MarginM, new(route.DefaultMarginM)), VerticalMarginM: cmp.Or(own.VerticalMarginM, new(route.DefaultVerticalMarginM)),
+		// The drone flies on until the order reaches it, and must then come back.
+		TimeMarginS: new(max(route.DefaultTimeMarginS, *cmp.Or(own.TimeMarginS, new(0.0)))),
+	}
+	if s.bounds.SpeedMS > 0 {
+		s.line.SpeedMS = &s.bounds.SpeedMS
+	}
+	return s
 }
 
-// clearsGround reports whether a level flight to a place is high enough over the ground. If that is
-// unknown, it goes by the take-off's elevation, or else by the route's nearest pad, if there is either.
-func (c *Caught) clearsGround(site *heights.Site, bounds *route.Bounds, chart *route.Chart, end r2.Point) bool {
-	const stepM = 100
-	steps := math.Ceil(end.Norm() / stepM)
-	padM, hasPad := bounds.NearestPadM(c.At)
-	for k := 0.5; k < steps; k++ {
-		under := &geo.Volume{Center: chart.Position(end.Mul(k / steps)), RadiusM: stepM/2 + route.DefaultMarginM}
-		level, lacking := site.Level(client.AboveGround, under)
-		if lacking != "" {
-			level, lacking = site.Level(client.AboveTakeoff, under)
+// narrow cuts margins for which a closure may have no room, and reports whether there were any.
+func (s *escape) narrow() bool {
+	for margin, most := range map[**float64]float64{
+		&s.line.MarginM: roomyMarginM, &s.line.VerticalMarginM: roomyVerticalM, &s.line.TimeMarginS: route.DefaultTimeMarginS,
+	} {
+		if **margin > most {
+			*margin, s.breaks = &most, []string{client.BreaksMargins}
 		}
-		if lacking != "" && hasPad {
-			level.HighM, lacking = padM, ""
-		}
-		if lacking == "" && c.AltitudeM-level.HighM < route.LowestCruiseM {
+	}
+	return s.breaks != nil
+}
+
+// propose returns false once yield has.
+func (s *escape) propose(m *geo.Meter, yield func(*WayOut) bool) bool {
+	for _, end := range s.exitEnds(m) {
+		if way := s.exitTo(end); way != nil && !yield(way) {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(s.landings(), func(way *WayOut) bool { return way != nil && !yield(way) })
 }
 
-// lowestGroundM returns how far down a landing may go.
-func (c *Caught) lowestGroundM(site *heights.Site) float64 {
-	if level, lacking := site.Level(client.AboveGround, &geo.Volume{Center: c.At, RadiusM: route.DefaultMarginM}); lacking == "" {
-		return min(c.AltitudeM-1, level.LowM-level.ErrorM)
+func (s *escape) waypoint(at geo.LngLat) []float64 {
+	return []float64{at.Lng, at.Lat, math.Round(100*s.AltitudeM) / 100}
+}
+
+func (s *escape) exitTo(end exitEnd) *WayOut {
+	line := s.line
+	line.Waypoints, line.Lands = [][]float64{s.waypoint(s.At), s.waypoint(s.chart.Position(end.Point))}, new(false)
+	line.Stops = []client.Stop{{Waypoint: 1, HoverS: exitHoverS}}
+	way := client.WayOut{Kind: client.WayExit, Waypoints: line.Waypoints, HoverS: exitHoverS, DistanceM: math.Round(end.Norm())}
+	if !end.isOnRoute {
+		way.Breaks = []string{client.BreaksFence}
 	}
-	return c.AltitudeM - unknownDropM
+	return s.offer(way, volumesOf(&line))
 }
 
-// fly gives a way its waypoints and its plan. It returns nil if there can be no such plan.
-func (c *Caught) fly(line *client.Route, way client.WayOut) *WayOut {
-	flights, err := route.Fly((*route.Request)(line), nil)
+// landings returns one that has the time to reach the lowest ground, and if that is too long for a closure, one that must hurry.
+// Where the ground is unknown, both hold all the sky beneath the drone.
+func (s *escape) landings() []*WayOut {
+	line, here := s.line, s.waypoint(s.At)
+	line.Waypoints, line.Lands = [][]float64{here, here}, new(true)
+	if ground, isKnown := s.groundUnder(&geo.Volume{Center: s.At, RadiusM: max(1, *line.MarginM)}); isKnown {
+		line.GroundM = []float64{min(here[2]-1, ground.LowM-ground.ErrorM), min(here[2]-1, ground.HighM+ground.ErrorM)}
+	}
+	way, volumes := client.WayOut{Kind: client.WayLanding, Waypoints: [][]float64{here}}, volumesOf(&line)
+	ways, limit := []*WayOut{s.offer(way, volumes)}, line.Depart.Add(roomyLanding).UnixMicro()
+	if !slices.ContainsFunc(volumes, func(v geo.Volume) bool { return v.End > limit }) {
+		return ways
+	}
+	for i := range volumes {
+		volumes[i].Start, volumes[i].End = volumes[0].Start, limit
+	}
+	way.Breaks = []string{client.BreaksDescent}
+	return append(ways, s.offer(way, volumes))
+}
+
+func (s *escape) groundUnder(outline *geo.Volume) (_ heights.Level, isKnown bool) {
+	ground, lacking := s.site.Level(client.AboveGround, outline)
+	return ground, lacking == ""
+}
+
+// volumesOf returns none if a line cannot be flown.
+func volumesOf(line *client.Route) []geo.Volume {
+	flights, err := route.FlyAloft((*route.Request)(line), nil)
 	if err != nil {
 		return nil
 	}
-	now := c.Now.UnixMicro()
-	volumes := slices.DeleteFunc(c.Plan.Volumes(), func(v geo.Volume) bool { return v.End <= now || v.Start > now+keptAhead.Microseconds() })
+	return flights[0].Plan.Volumes()
+}
+
+// offer gives a way its plan, which has some volumes of its own. It returns nil if there can be no such plan.
+func (s *escape) offer(way client.WayOut, own []geo.Volume) *WayOut {
+	now := s.Now.UnixMicro()
+	volumes := slices.DeleteFunc(s.Plan.Volumes(), func(v geo.Volume) bool { return v.End <= now || v.Start > now+keptAhead.Microseconds() })
 	for i := range volumes {
 		volumes[i].End = min(volumes[i].End, now+keptFor.Microseconds())
 	}
-	plan, err := geo.NewPlan(append(volumes, flights[0].Plan.Volumes()...))
-	if err != nil {
+	plan, err := geo.NewPlan(append(volumes, own...))
+	if err != nil || own == nil {
 		return nil
 	}
-	way.Waypoints, way.SpeedMS = slices.CompactFunc(line.Waypoints, slices.Equal), *line.SpeedMS
+	way.SpeedMS, way.MarginM, way.VerticalMarginM = s.bounds.SpeedMS, *s.line.MarginM, *s.line.VerticalMarginM
+	way.Until, way.Breaks = untilOf(plan), slices.Concat(way.Breaks, s.breaks)
 	return &WayOut{way, plan}
 }

@@ -3,6 +3,8 @@
 package route
 
 import (
+	"math"
+
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/route/mission"
@@ -15,8 +17,17 @@ type Bounds struct {
 	// Fences are the mission's own, and HasOddFence says that it has one that cannot be read.
 	Fences      []mission.Fence
 	HasOddFence bool
-	// padsM has the altitude, above the ellipsoid, of each pad that the route rises from or comes down on.
-	padsM map[geo.LngLat]float64
+	// IsForMAVLink says that the route is meant for an autopilot, which may well have been given a fence round it.
+	IsForMAVLink bool
+	// SpeedMS is the least at which the route has the aircraft fly, or zero if it gives none.
+	SpeedMS   float64
+	Stretches []Stretch
+}
+
+// Stretch is a straight part of a route. FromM and ToM are the highest that the route has the aircraft at its ends, above the ellipsoid.
+type Stretch struct {
+	From, To   geo.LngLat
+	FromM, ToM float64
 }
 
 // BoundsOf returns those of a route that has been granted.
@@ -26,36 +37,52 @@ func BoundsOf(r *Request, terrain *heights.Terrain) Bounds {
 		return Bounds{}
 	}
 	fences, err := f.mission.Fences()
-	b := Bounds{Hovers: true, Fences: fences, HasOddFence: err != nil, padsM: map[geo.LngLat]float64{}}
+	b := Bounds{
+		Hovers: true, Fences: fences, HasOddFence: err != nil, SpeedMS: f.leastSpeedMS(),
+		IsForMAVLink: r.Autopilot != "" || f.mission.Flyers&^mission.DJI != 0,
+	}
 	if f.fly() != nil {
 		return b
 	}
 	for _, m := range f.moves {
-		footM := min(m.from.altitude.high, m.to.altitude.high)
-		if lowestM, isKnown := b.padsM[m.to.at]; m.atPad && (!isKnown || footM < lowestM) {
-			b.padsM[m.to.at] = footM
+		s := Stretch{m.from.at, m.to.at, m.from.altitude.high, m.to.altitude.high}
+		if !m.straight {
+			topM := max(s.FromM, s.ToM)
+			s.FromM, s.ToM = topM, topM
+		}
+		if m.bulgeM == 0 && s.From != s.To {
+			b.Stretches = append(b.Stretches, s)
 		}
 	}
 	return b
 }
 
-// NearestPadM returns the altitude of the route's pad that is nearest to a position, if the route has any.
-func (b *Bounds) NearestPadM(at geo.LngLat) (altitudeM float64, found bool) {
-	leastM := 0.0
-	for pad, padM := range b.padsM {
-		if offM := geo.DistanceM(at, pad); !found || offM < leastM {
-			altitudeM, leastM, found = padM, offM, true
-		}
-	}
-	return altitudeM, found
-}
-
 // onlyHovers is for a flight that has not begun, and leaves it so.
 func (f *flight) onlyHovers() bool {
-	if f.mission.Flyers == 0 {
-		return aircraftNamed[f.request.Aircraft]&mission.Winged == 0
+	if r := f.request; f.mission.Flyers == 0 {
+		neverHalts := r.Aircraft == timetable && len(r.Stops) == 0
+		return aircraftNamed[r.Aircraft]&mission.Winged == 0 && !neverHalts
 	}
 	trial := *f
 	trial.chooseFlyers()
 	return !trial.may(mission.Winged)
+}
+
+// leastSpeedMS is for a flight that has not begun, and leaves it so.
+func (f *flight) leastSpeedMS() float64 {
+	trial, leastMS := *f, or(f.request.SpeedMS, 0)
+	if f.mission.Flyers == 0 {
+		return leastMS
+	}
+	trial.chooseFlyers()
+	trial.resetSpeeds(trial.flyers)
+	for k := range f.mission.Items {
+		if it := &f.mission.Items[k]; it.Command == mission.DoChangeSpeed {
+			trial.changeSpeed(it)
+			if speedMS := trial.knownSpeed(across).low; !math.IsNaN(speedMS) && (leastMS == 0 || speedMS < leastMS) {
+				leastMS = speedMS
+			}
+		}
+	}
+	return leastMS
 }

@@ -73,6 +73,9 @@ export interface components {
             arrivals?: components["schemas"]["Arrivals"];
             detour?: components["schemas"]["Detour"];
             way_out?: components["schemas"]["WayOut"];
+            /** @description This node cannot tell whether there is a way out, so ask another. */
+            way_out_unknown?: boolean;
+            leaving?: components["schemas"]["Leaving"];
             legs: {
                 region: string;
                 start: components["schemas"]["Time"];
@@ -267,6 +270,8 @@ export interface components {
              */
             delay_up_to_s?: number;
             detour?: components["schemas"]["DetourRequest"];
+            /** @description Those of the way out whose volumes these are. */
+            directions?: string;
             /** @description The same as the parameter. */
             page?: string;
         } & ({
@@ -650,23 +655,69 @@ export interface components {
         /**
          * WayOut
          * @description How a drone leaves a restriction or a hazard that has come over it, or lands. A read of the flight offers it,
-         *     and a change of the flight to its `volumes` takes it.
+         *     and a change of the flight to its `volumes`, with its `directions`, takes it.
          */
         WayOut: {
             /** @enum {string} */
             kind: "exit" | "landing";
-            /** @description [lng, lat, altitude above the ellipsoid]. The first is where the drone last reported. */
+            /** @description [lng, lat, altitude above the ellipsoid]. The first is where the drone last reported, and it must fly back there. */
             waypoints: number[][];
             /**
              * Format: double
              * @description How long an exit hovers at its last waypoint. A landing comes straight down there.
              */
             hover_s: number;
-            /** Format: double */
+            /**
+             * Format: double
+             * @description The route's, or 0 if the flight has given none.
+             */
             speed_m_s: number;
             /** Format: double */
             distance_m: number;
+            /** Format: double */
+            margin_m?: number;
+            /** Format: double */
+            vertical_margin_m?: number;
+            until?: components["schemas"]["Time"];
+            /** @description What of the granted flight it does not keep. */
+            breaks?: ("fence" | "margins" | "descent" | "closure")[];
+            taken?: boolean;
             volumes: components["schemas"]["Volumes"];
+            /** @description Opaque. An offer has it from pool version 7. */
+            directions?: string;
+        };
+        /**
+         * Leaving
+         * @description The way out that a flight has taken. It has no `volumes` or `directions`.
+         */
+        Leaving: {
+            /** @enum {string} */
+            kind: "exit" | "landing";
+            /** @description [lng, lat, altitude above the ellipsoid]. The first is where the drone last reported, and it must fly back there. */
+            waypoints: number[][];
+            /**
+             * Format: double
+             * @description How long an exit hovers at its last waypoint. A landing comes straight down there.
+             */
+            hover_s: number;
+            /**
+             * Format: double
+             * @description The route's, or 0 if the flight has given none.
+             */
+            speed_m_s: number;
+            /** Format: double */
+            distance_m: number;
+            /** Format: double */
+            margin_m: number;
+            /** Format: double */
+            vertical_margin_m: number;
+            until: components["schemas"]["Time"];
+            /** @description What of the granted flight it does not keep. */
+            breaks?: ("fence" | "margins" | "descent" | "closure")[];
+            taken?: boolean;
+            volumes?: components["schemas"]["Volumes"];
+            /** @description Opaque. An offer has it from pool version 7. */
+            directions?: string;
         };
         /**
          * Flags
@@ -1048,6 +1099,7 @@ export type Choice = components['schemas']['Choice'];
 export type Arrivals = components['schemas']['Arrivals'];
 export type Detour = components['schemas']['Detour'];
 export type WayOut = components['schemas']['WayOut'];
+export type Leaving = components['schemas']['Leaving'];
 export type Flags = components['schemas']['Flags'];
 export type Route = components['schemas']['Route'];
 export type NoticedReservation = components['schemas']['NoticedReservation'];

@@ -264,6 +264,36 @@ class Flag(BaseModel):
     reservation: str
 
 
+class Leaving(BaseModel):
+    """The way out that a flight has taken. It has no `volumes` or `directions`."""
+
+    distance_m: float
+    hover_s: float
+    """How long an exit hovers at its last waypoint. A landing comes straight down there."""
+
+    kind: str
+    """One of: exit, landing."""
+
+    margin_m: float
+    speed_m_s: float
+    """The route's, or 0 if the flight has given none."""
+
+    until: datetime.datetime
+    vertical_margin_m: float
+    waypoints: list[list[float]]
+    """[lng, lat, altitude above the ellipsoid]. The first is where the drone last reported, and
+    it must fly back there.
+    """
+    breaks: list[str] | None = None
+    """What of the granted flight it does not keep."""
+
+    directions: str | None = None
+    """Opaque. An offer has it from pool version 7."""
+
+    taken: bool | None = None
+    volumes: list[Volume] | None = None
+
+
 class Leg(BaseModel):
     end: datetime.datetime
     region: str
@@ -273,7 +303,7 @@ class Leg(BaseModel):
 class WayOut(BaseModel):
     """How a drone leaves a restriction or a hazard that has come over it, or lands. A read of
     the flight offers it,
-    and a change of the flight to its `volumes` takes it.
+    and a change of the flight to its `volumes`, with its `directions`, takes it.
     """
     distance_m: float
     hover_s: float
@@ -283,9 +313,23 @@ class WayOut(BaseModel):
     """One of: exit, landing."""
 
     speed_m_s: float
+    """The route's, or 0 if the flight has given none."""
+
     volumes: list[Volume]
     waypoints: list[list[float]]
-    """[lng, lat, altitude above the ellipsoid]. The first is where the drone last reported."""
+    """[lng, lat, altitude above the ellipsoid]. The first is where the drone last reported, and
+    it must fly back there.
+    """
+    breaks: list[str] | None = None
+    """What of the granted flight it does not keep."""
+
+    directions: str | None = None
+    """Opaque. An offer has it from pool version 7."""
+
+    margin_m: float | None = None
+    taken: bool | None = None
+    until: datetime.datetime | None = None
+    vertical_margin_m: float | None = None
 
 
 class Flight(BaseModel):
@@ -319,6 +363,7 @@ class Flight(BaseModel):
     handoff_overdue: str | None = None
     """The provider that should have taken custody and has not."""
 
+    leaving: Leaving | None = None
     flight_pass: str | None = None
     """Signs reports at any provider. Whoever is shown it can move or land the drone."""
 
@@ -330,6 +375,8 @@ class Flight(BaseModel):
     as of that backup, and unless its timeline shows how it closed, its state is a guess.
     """
     way_out: WayOut | None = None
+    way_out_unknown: bool | None = None
+    """This node cannot tell whether there is a way out, so ask another."""
 
 
 class Mission(BaseModel):
@@ -508,6 +555,9 @@ class Plan(BaseModel):
     out keeps the flight's, and `{}` erases them.
     """
     detour: DetourRequest | None = None
+    directions: str | None = None
+    """Those of the way out whose volumes these are."""
+
     may_outrank: list[str] | None = None
     """If given, the only reservations that the filing may be cleared over. It cannot go with a
     delay or alternatives. A dry run ignores it.

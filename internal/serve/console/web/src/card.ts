@@ -5,7 +5,7 @@ import { actionsOf, settle, unsettled } from "./actions";
 import { bySeaLevel, call, flightPath, messageOf, readReservation, Refusal } from "./api";
 import { membersOf } from "./details";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
-import { wayOutOf } from "./exit";
+import { waysOutOf } from "./exit";
 import { filter, goLive, hiddenProviders, resumeLive, showTimeOf, someHeightsOnly } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { type Granted, readGranted } from "./grant";
@@ -91,7 +91,7 @@ function showOwn(flight: Granted, causes: Reservation[], timeline: HTMLElement, 
   card(flight.id, stateBadge(flight.state),
     ...warnings(flight),
     causeList,
-    wayOutOf(flight),
+    ...waysOutOf(flight),
     !isClosed(flight) && !pool.session?.read_only && actionsOf(flight, afterAction),
     unsettled(flight.id),
     flight.state === "activated" && !pool.session?.read_only && make("p", "quiet", "If this flight has been postponed, activate it again before take-off, which checks its new plan."),

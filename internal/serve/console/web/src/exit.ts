@@ -1,23 +1,39 @@
-// The way out that a caught drone is offered. Once it is taken the flight no longer shows it, so the page keeps it.
+// The way out that a caught drone is offered, and the one that it has taken.
 
 import { type Child, make } from "./dom";
-import { placeOf } from "./format";
-import type { Flight, WayOut } from "./types";
+import { clock, placeOf } from "./format";
+import type { Flight, Way, WayOut } from "./types";
 
+/** Until pool version 7 an offer has no directions, and the flight does not show it once it is taken. So the page keeps it. */
 const sent = new Map<string, WayOut>();
 
 /** Returns the body of the change that takes a flight's offer. */
 export function takeWayOut({ id, priority, way_out }: Flight): string {
-  sent.set(id, way_out!);
-  return JSON.stringify({ volumes: way_out!.volumes, priority });
+  const { volumes, directions } = way_out!;
+  if (directions === undefined) sent.set(id, way_out!);
+  return JSON.stringify({ volumes, directions, priority });
 }
 
-const describe = ({ kind, waypoints, distance_m, speed_m_s, hover_s }: WayOut) =>
-  `${kind === "exit" ? `fly ${distance_m} m at ${speed_m_s} m/s, and hover for up to ${hover_s} s,` : "land"} at ${placeOf(waypoints.at(-1)!)} above the ellipsoid.`;
+const breakWords = {
+  fence: "It leaves the route, so first lift any fence that came with the flight's mission.",
+  margins: "The closure has no room for the route's margins.",
+  descent: "That may need a faster descent than the route's, if the ground is far beneath.",
+  closure: "Another closure has come over it since.",
+};
 
-export function wayOutOf({ id, volumes, way_out }: Flight): Child {
-  if (way_out) return make("p", "way-out", `There is a way out: ${describe(way_out)}`);
-  const way = sent.get(id);
-  const inForce = way !== undefined && way.volumes.at(-1)!.end === volumes.at(-1)?.end;
-  return inForce && make("p", "warn way-out", `The drone must take its way out now: ${describe(way)}`);
+function describe({ kind, waypoints, distance_m, speed_m_s, hover_s, margin_m, vertical_margin_m, until, breaks = [] }: Way): string {
+  const [from, to] = [waypoints[0]!, waypoints.at(-1)!].map((at) => `${placeOf(at)} above the ellipsoid`);
+  const path = kind === "exit" ? `fly ${distance_m} m at ${speed_m_s} m/s from ${from}, to ${to}, and hover for up to ${hover_s} s.` : `come straight down from ${from}.`;
+  const room = `It has ${margin_m} m to each side and ${vertical_margin_m} m above and below, and ends at ${clock(Date.parse(until))} UTC.`;
+  return [path, room, ...breaks.map((broken) => breakWords[broken])].join(" ");
+}
+
+export function waysOutOf({ id, volumes, way_out, way_out_unknown, leaving }: Flight): Child[] {
+  const kept = sent.get(id);
+  const taken = leaving ?? (kept?.volumes.at(-1)!.end === volumes.at(-1)?.end ? kept : undefined);
+  return [
+    taken !== undefined && make("p", "warn way-out", `The drone must take its way out now: ${describe(taken)}`),
+    way_out !== undefined && make("p", "way-out", `There is a way out: ${describe(way_out)}`),
+    way_out_unknown === true && make("p", "warn", "This node cannot tell whether there is a way out. Report the drone's position again, or open another node's console."),
+  ];
 }

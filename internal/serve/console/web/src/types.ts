@@ -50,6 +50,8 @@ export interface Flight {
   flags: { reason: string; reservation: string }[];
   shifted?: boolean;
   way_out?: WayOut;
+  way_out_unknown?: boolean;
+  leaving?: Way;
   handoff_overdue?: string;
   details?: { note?: unknown };
   /** The details as they are written. Only readFlight gives this. */
@@ -71,7 +73,19 @@ export const isClosed = ({ state }: Flight) => state === "ended" || state === "c
 
 export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "shifted" | "handoff_overdue">;
 
-export interface WayOut { kind: "exit" | "landing"; waypoints: number[][]; hover_s: number; speed_m_s: number; distance_m: number; volumes: Volume[] }
+export interface Way {
+  kind: "exit" | "landing";
+  waypoints: number[][];
+  hover_s: number;
+  speed_m_s: number;
+  distance_m: number;
+  margin_m: number;
+  vertical_margin_m: number;
+  until: string;
+  breaks?: ("fence" | "margins" | "descent" | "closure")[];
+}
+
+export interface WayOut extends Way { volumes: Volume[]; directions?: string }
 
 export interface Detour {
   route: Record<string, unknown>;
