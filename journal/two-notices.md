@@ -26,7 +26,7 @@ A node stops on the notice of its own provider, or of two others. `successor fou
 
 ## What it costs
 
-A successor that was founded with `--alone` no longer stops a majority that returns. Their nodes log the notice, and both pools clear the same sky: `TestKnownIssueAMajorityThatReturnsBesideALoneSuccessorClearsTheSameSky`. That needs a lost majority and a false word, where the old stop needed one liar and an outage.
+A successor that was founded with `--alone` no longer stops a majority that returns. Their nodes log the notice, and both pools clear the same sky: `TestKnownIssueAMajorityThatReturnsBesideALoneSuccessorClearsTheSameSky`. (Since then [the successor stops instead](which-side-stops.md), and that test has become one of safety again.) That needs a lost majority and a false word, where the old stop needed one liar and an outage.
 
 The rules for a pool that returns, for outlived notices and for dismissed ones are gone, with their two files and the index's news of a leap. There is no gate, since each node decides alone, and an earlier release passes over the added notices.
 

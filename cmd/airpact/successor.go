@@ -99,6 +99,6 @@ Any %d of them that return could still run the old pool, and clear the same sky.
 	case plan.Unguarded:
 		fmt.Fprint(out, "One provider's word cannot stop their nodes, so you must add --alone.\nDo that only once their administrators have destroyed their keys, or can never start them.\n\n")
 	case len(stay) > 1:
-		fmt.Fprint(out, "Their nodes stop only once they reach the successor's, at the present addresses.\n\n")
+		fmt.Fprint(out, "Their nodes stop only once they reach the successor's, at the present addresses.\nIf they have removed you and go on, the successor stops instead.\n\n")
 	}
 }

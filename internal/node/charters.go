@@ -81,6 +81,7 @@ func (n *node) followLog() *charter.Charter {
 	if logged != n.applied {
 		n.applied = logged
 		recalled := n.trail.recall(logged)
+		n.keepOwnUpdates(recalled)
 		n.save(changesDir, func() error { return n.changes().save(recalled) })
 	}
 	return logged

@@ -30,7 +30,7 @@ var (
 	// readInPlace are the files that a node reads among its settings.
 	readInPlace = []string{ConfigFile, KeyFile, KeyFile + NextSuffix, CertFile, CertKeyFile, token.ServerFile, token.KeyFile}
 	// inherited are those that an administrator's commands leave for a new node, which then keeps them up itself.
-	inherited = slices.Concat([]string{earlierBookFile, earlierNoticeFile, noticeFile}, access.EndedFiles)
+	inherited = slices.Concat([]string{earlierBookFile, earlierNoticeFile, noticeFile, keyHistoryFile}, access.EndedFiles)
 
 	errFounded = errors.New("the settings no longer ask for a founding")
 )

@@ -31,6 +31,9 @@ package node
 //   - data/index.replaced-*/, succession-notice.json, earlier-notices.json: In a successor: the old pool's log, and
 //     the provider's signed word that it has left that pool and any before it. The provider's folder has the
 //     notices too, for add-node. If lost: without the notices, the node cannot stop old ones.
+//   - key-history.json: The provider's signed updates of its keys, through every successor. The provider's folder
+//     has them too, for add-node. Not private. If lost: the other side of a split may not believe this node.
+//   - place.json: New addresses from move-node, until the next start has put them in node.json. If lost: copy it again.
 //   - succeeded.json: In an old node that has met a successor: who told it. The node refuses to start. If lost: it
 //     runs until it meets them again.
 //   - uncertified-removal.json: The charter from before a removal that is not certified, and the entry at which the
@@ -38,7 +41,7 @@ package node
 //     with its index.
 //   - removed-providers.json: The providers that have been removed since that charter, each as it was last listed.
 //     If lost: the node works them out from charter-changes.
-//   - parted.json: The providers that showed the node the other side of a fork. The node refuses to start. If lost:
+//   - parted.json: The providers that showed the node the other side of a split. The node refuses to start. If lost:
 //     it runs until it meets them again.
 //   - charter-standing.json: The newest version of the charter that the node has seen certified, and the signed
 //     changes since. Not private. If lost: other nodes propose an undone change again. Until the node has caught

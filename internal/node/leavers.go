@@ -53,7 +53,17 @@ func (ls leavers) withRecorded(c *charter.Charter, certified uint64) leavers {
 	ls = slices.Clone(ls)
 	for _, d := range c.Departed {
 		if d.Removal != nil && d.Removal.Version > certified && ls.find(d.ID) < 0 {
-			ls = append(ls, leaver{charter.Provider{ID: d.ID, Nodes: d.Removal.Nodes}, d.Removal.Providers == 3})
+			ls = append(ls, leaver{d.LastListing(), d.Removal.Providers == 3})
+		}
+	}
+	return ls
+}
+
+// leftBehind returns the providers without which a successor was founded, and which it has not admitted since.
+func leftBehind(c *charter.Charter) (ls leavers) {
+	for _, d := range c.Departed {
+		if d.IsLeftBehind() {
+			ls = append(ls, leaver{Provider: d.LastListing()})
 		}
 	}
 	return ls

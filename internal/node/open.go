@@ -51,6 +51,9 @@ func (n *node) identify() (err error) {
 	if n.dismissedParting, err = readParting(n.options.Dir); err != nil {
 		return err
 	}
+	if err := KeepUpdates(n.options.Dir, n.changes().updatesBy(n.config.Provider)...); err != nil {
+		n.log.Warn("cannot add to the history of this provider's keys", "error", err)
+	}
 	listed, p := n.charters.Present.Node(n.config.Name)
 	if listed == nil || p.ID != n.config.Provider {
 		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
@@ -78,7 +81,10 @@ func (n *node) openMesh() error {
 	if err != nil {
 		return err
 	}
-	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notices: n.succession.shown.all()})
+	n.mesh, err = mesh.New(mesh.Config{
+		Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log,
+		Notices: n.succession.shown.all(), Origin: originOf(n.charters.First),
+	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

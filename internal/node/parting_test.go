@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
 	"os"
 	"slices"
@@ -57,17 +58,17 @@ func TestOnlyTwoProvidersWordOfAnotherPoolStopsANodeThatHasForfeited(t *testing.
 				}
 				return was, nil
 			}
-			p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+			p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, ed25519.PublicKey, error) {
 				if slices.Contains(c.silent, to.Provider) {
-					return nil, net.ErrClosed
+					return nil, nil, net.ErrClosed
 				}
 				theirs := own
 				if slices.Contains(c.elsewhere, to.Provider) {
 					theirs = before
 				}
 				near, far := net.Pipe()
-				go (&parting{fresh: func(context.Context) (*charter.Charter, error) { return theirs, nil }}).answer(ctx, far)
-				return near, nil
+				go answerParting(ctx, far, func(context.Context) (*charter.Charter, error) { return theirs, nil }, "")
+				return near, to.Key, nil
 			}
 			synctest.Test(t, func(t *testing.T) { require.Equal(t, c.want, p.witnesses(t.Context())) })
 		})
@@ -79,14 +80,14 @@ func witnessesOfThree(t *testing.T, own *charter.Charter, elsewhere string, dism
 	before, note := charterOf(0, "a b c"), &removalNote{}
 	note.known.Store(&removal{Before: before, ForfeitedAt: 9, Left: leavers{}.after(before, charterOf(1, "a b"))})
 	p := &parting{removal: note, dismissed: dismissed, fresh: func(context.Context) (*charter.Charter, error) { return own, nil }}
-	p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+	p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, ed25519.PublicKey, error) {
 		theirs := own
 		if to.Provider == elsewhere {
 			theirs = before
 		}
 		near, far := net.Pipe()
-		go (&parting{fresh: func(context.Context) (*charter.Charter, error) { return theirs, nil }}).answer(ctx, far)
-		return near, nil
+		go answerParting(ctx, far, func(context.Context) (*charter.Charter, error) { return theirs, nil }, "")
+		return near, to.Key, nil
 	}
 	synctest.Test(t, func(t *testing.T) { by = p.witnesses(t.Context()) })
 	return by
@@ -146,14 +147,14 @@ func forfeited(t *testing.T, charters trail, lost ...string) *parting {
 func believedAlone(t *testing.T, p *parting) string {
 	var believed []string
 	for id := range strings.FieldsSeq("a b c d e f") {
-		p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, error) {
+		p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, ed25519.PublicKey, error) {
 			theirs := p.fresh
 			if to.Provider == id {
 				theirs = func(context.Context) (*charter.Charter, error) { return charterOf(0, "a stranger"), nil }
 			}
 			near, far := net.Pipe()
-			go (&parting{fresh: theirs}).answer(ctx, far)
-			return near, nil
+			go answerParting(ctx, far, theirs, "")
+			return near, to.Key, nil
 		}
 		synctest.Test(t, func(t *testing.T) { believed = append(believed, p.witnesses(t.Context())...) })
 	}
@@ -175,6 +176,18 @@ func TestANodeThatLacksAChangeOfTheCharterStopsForALaterForkOfThree(t *testing.T
 	require.Empty(t, believedAlone(t, forfeited(t, amendedBy(t, "d"), changesDir, leaversFile)))
 }
 
+// removedNodes returns those that a node asks although its charter lacks them.
+func removedNodes(p *parting) (nodes []mesh.Peer) {
+	own, _ := p.fresh(context.Background())
+	_, removed := p.whomToAsk(own)
+	for _, l := range removed {
+		for _, listed := range l.Provider.Nodes {
+			nodes = append(nodes, mesh.Peer{Name: listed.Name, Key: listed.Key})
+		}
+	}
+	return nodes
+}
+
 // The node has joined since, or a snapshot has taken it past both the admission and the removal.
 func TestANodeThatNeverKnewARemovedProviderAsksIt(t *testing.T) {
 	for steps, believed := range map[string]string{"d": "", "d c": "c", "d c e e": "c e", "d e c": "", "d c c": ""} {
@@ -182,7 +195,7 @@ func TestANodeThatNeverKnewARemovedProviderAsksIt(t *testing.T) {
 		p := forfeited(t, trail{last})
 		p.removal.learnLeavers(last, 0)
 		require.Equal(t, believed, believedAlone(t, p), steps)
-		require.Contains(t, p.outsiders(), mesh.Peer{Name: "d1", Key: publicOf("d1")}, steps)
+		require.Contains(t, removedNodes(p), mesh.Peer{Name: "d1", Key: publicOf("d1")}, steps)
 	}
 }
 
@@ -190,14 +203,14 @@ func TestARemovalThatANodeHasSeenCertifiedGivesNoSay(t *testing.T) {
 	charters := amendedBy(t, "d c")
 	p := forfeited(t, trail{charters.last()})
 	p.removal.learnLeavers(charters.last(), charters[1].Version)
-	require.Equal(t, []mesh.Peer{{Name: "c1", Key: publicOf("c1")}}, p.outsiders())
+	require.Equal(t, []mesh.Peer{{Name: "c1", Key: publicOf("c1")}}, removedNodes(p))
 }
 
-func TestRemovedNodesMayAskOnlyANodeThatHasForfeited(t *testing.T) {
+func TestOnlyANodeThatHasForfeitedAsksRemovedNodes(t *testing.T) {
 	p := forfeited(t, amendedBy(t, "d c d"))
-	require.Equal(t, []mesh.Peer{{Name: "c1", Key: publicOf("c1")}}, p.outsiders())
+	require.Equal(t, []mesh.Peer{{Name: "c1", Key: publicOf("c1")}}, removedNodes(p))
 	p.removal.follow(replica.Status{Certified: 9}, false)
-	require.Empty(t, p.outsiders())
+	require.Empty(t, removedNodes(p))
 	p.removal.follow(replica.Status{Certified: 9}, true)
 	require.NoError(t, p.removal.write())
 	require.NoFileExists(t, within(p.removal.dir, leaversFile))

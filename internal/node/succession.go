@@ -8,6 +8,7 @@ package node
 //
 // One rival's notice stops nothing, since a liar can sign one at any time. So 'successor found' refuses
 // a lone founder whose old pool could return, until its administrator vouches that it will not.
+// Wherever notices fail, it is the successor that stops (parting.go).
 
 import (
 	"context"
@@ -28,10 +29,15 @@ const succeededFile = "succeeded.json" // in an old node: the providers that gav
 
 func noticeText(pool string) []byte { return []byte("airpact succession 1\n" + pool) }
 
-// WriteSuccession gives a node's folder and its provider's the notice, and the node last of all the successor's charter.
-func WriteSuccession(dir, providerDir string, successor *charter.Charter, oldProviderKey ed25519.PrivateKey) error {
+// WriteSuccession gives a node's folder and its provider's the notice and the update that lists the new keys.
+// Last of all it gives the node the successor's charter.
+func WriteSuccession(dir, providerDir string, successor *charter.Charter, oldProviderKey ed25519.PrivateKey, newKeys *charter.Update) error {
 	given, err := readNotices(providerDir, dir)
 	if err != nil {
+		return err
+	}
+	updates := readKeyHistory(providerDir, dir).with(append(changeFolder(within(dir, changesDir)).updatesBy(newKeys.Provider), newKeys)...)
+	if err := errors.Join(KeepUpdates(providerDir, updates...), KeepUpdates(dir, updates...)); err != nil {
 		return err
 	}
 	given = given.with(ed25519.Sign(oldProviderKey, noticeText(successor.Pool)))

@@ -62,13 +62,13 @@ func (given notices) write(dir string) error {
 	return WriteJSON(within(dir, noticeFile), last)
 }
 
-// CopyNotices gives a new node's folder the notices that its provider's other folders hold.
+// CopyNotices gives a new node's folder the notices, and the history of keys, that its provider's other folders hold.
 func CopyNotices(dir string, from ...string) error {
 	given, err := readNotices(from...)
 	if err != nil {
 		return err
 	}
-	return given.write(dir)
+	return errors.Join(given.write(dir), KeepUpdates(dir, readKeyHistory(from...)...))
 }
 
 // shownNotices are all that one node shows.

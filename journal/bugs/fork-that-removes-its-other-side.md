@@ -68,7 +68,7 @@ The test of who is believed alone had let every other provider be silent. They n
 
 A newcomer cannot tell which earlier removals were certified, so it gives each of those providers a say too. That can cost a needless stop, and only in a pool that has forfeited. A successor's charter drops the records. `node.TestANodeThatNeverKnewARemovedProviderAsksIt` and `e2e.TestANodeThatNeverKnewTheOtherSideOfAForkStops` show it.
 
-**What remains.** Each side knows the other only by the keys and addresses that it had at the removal.
+**What remained.** Each side knew the other only by the keys and addresses that it had at the removal. [New keys](sides-that-replace-their-keys-never-stop.md) have since been dealt with, and that changed who may ask.
 
 **Cost.** Any two providers, removed or not, can stop a pool that has forfeited, until each administrator dismisses their word. So can the one that was removed from three: `TestKnownIssueALiarThatWasRemovedFromThreeStopsTheOtherTwo`. Each node that has forfeited dials one node of each provider every 3 s. Earlier releases drop those connections, so there is no gate.
 

@@ -338,7 +338,8 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 	generated, _ := os.ReadFile(filepath.Join(dir, node.CertFile)) // Most nodes with a certificate of their own have none.
 	m.DropNode(entry.Name)
 	m.Nodes = append(m.Nodes, client.PoolNode{Name: entry.Name, URL: entry.URL, Certificate: string(generated)})
-	if err := errors.Join(charters.Write(dir), m.Save(), m.WriteFile()); err != nil {
+	// The history of keys now has the update that lists this node.
+	if err := errors.Join(charters.Write(dir), node.CopyNotices(dir, m.Dir), m.Save(), m.WriteFile()); err != nil {
 		return err
 	}
 	return os.Remove(entryFile)

@@ -37,6 +37,7 @@ type Plan struct {
 
 	member  *pool.Member
 	oldKey  ed25519.PrivateKey
+	newKeys *charter.Update
 	head    *wire.Snapshot
 	pending []string               // the folders of the nodes that are still in the old pool
 	logs    map[string]*audit.Copy // their logs, if sound
@@ -73,16 +74,18 @@ func Draw(m *pool.Member, others []string) (*Plan, error) {
 			exports.addRivals(dir, charters.Present)
 		}
 	}
+	p.newKeys = updates[0]
 	best, err := exports.longest()
 	if err != nil {
 		return nil, err
 	}
 	p.Copy, p.From, p.LeftOut, p.Old = best.Copy, best.dir, exports.LeftOut, best.Machine.Index().Charter()
-	if p.New, err = p.Old.Succeeded(updates); err != nil {
+	hasForfeited := slices.ContainsFunc(exports.sound, func(s source) bool { return s.Forfeited })
+	if p.New, err = p.Old.Succeeded(updates, hasForfeited); err != nil {
 		return nil, err
 	}
 	// A majority can govern the old pool, and needs a successor only if that will never certify again.
-	if len(p.New.Providers) >= p.Old.Majority() && !slices.ContainsFunc(exports.sound, func(s source) bool { return s.Forfeited }) {
+	if len(p.New.Providers) >= p.Old.Majority() && !hasForfeited {
 		return nil, errors.New("these providers are a majority: start their nodes, and remove the others by an amendment")
 	}
 	leftBefore, err := node.HasLeftAnEarlierPool(m.Dir, p.Old.Pool, p.oldKey)
@@ -161,7 +164,7 @@ func (p *Plan) seed(dir string) error {
 	if err := host.Seed(vfs.Default, log, p.head, write); err != nil {
 		return err
 	}
-	return node.WriteSuccession(dir, p.member.Dir, p.New, p.oldKey)
+	return node.WriteSuccession(dir, p.member.Dir, p.New, p.oldKey, p.newKeys)
 }
 
 // keepHistory lists a node's unsigned pages for the successor's snapshot, and adds those that the node had yet to cut.

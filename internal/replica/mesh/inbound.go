@@ -66,18 +66,16 @@ func (m *Mesh) accept() {
 	}
 }
 
-// greet learns who dialled and why. It returns nil if that is no peer, and has then closed socket or passed it on.
+// greet learns who dialled and why. It returns nil if that is no peer, and has then closed socket.
 func (m *Mesh) greet(ctx context.Context, socket net.Conn) (from *link, c *conn, purpose byte) {
 	keep := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	var removed *outsider
 	secure := tls.Server(rawtcp.New(socket), m.tlsConfig(func(key ed25519.PublicKey, _ [][]byte) bool {
 		for _, l := range *m.links.Load() {
 			if key.Equal(l.peer.Key) {
 				from = l
 			}
 		}
-		removed = m.outsiderWith(key)
-		return from != nil || removed != nil
+		return true // Any other key is an outsider's.
 	}))
 	var first [1]byte
 	if _, err := io.ReadFull(secure, first[:]); !keep() || err != nil {
@@ -90,7 +88,7 @@ func (m *Mesh) greet(ctx context.Context, socket net.Conn) (from *link, c *conn,
 		return nil, nil, 0
 	}
 	if from == nil {
-		m.serveOutsider(removed, secure, first[0])
+		m.serveOutsider(ctx, secure, first[0])
 		return nil, nil, 0
 	}
 	from.noteWhereabouts(secure)

@@ -75,6 +75,7 @@ type Config struct {
 	Listener net.Listener // plain TCP; the mesh closes it
 	Logger   *slog.Logger // nil discards
 	Notices  [][]byte     // shown to whoever dials, oldest first; each is an Ed25519 signature
+	Origin   Origin       // an outsider must name the same
 }
 
 // Mesh is one node's set of connections to its peers.
@@ -95,8 +96,6 @@ type Mesh struct {
 
 	mu    sync.Mutex                       // serialises SetPeers and Close
 	links atomic.Pointer[map[string]*link] // by name; the map is never changed once stored
-
-	outsiders atomic.Pointer[outsiders]
 }
 
 // New starts a mesh that has no peers until SetPeers names them.
@@ -110,7 +109,6 @@ func New(config Config) (*Mesh, error) {
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.links.Store(&map[string]*link{})
-	m.outsiders.Store(&outsiders{})
 	for i := range m.networks {
 		m.networks[i].mesh, m.networks[i].channel = m, Channel(i)
 	}

@@ -91,25 +91,15 @@ func (n *Network) DialAnyKey(ctx context.Context, to string) (net.Conn, error) {
 	return n.dial(ctx, to, func(*link, ed25519.PublicKey) bool { return true })
 }
 
-// Visit is Dial to a node that need not be a peer, and that gains no right to dial this one. The connection lasts only as long as ctx.
-func (n *Network) Visit(ctx context.Context, to Peer) (net.Conn, error) {
-	return n.open(ctx, &link{mesh: n.mesh, peer: to, ctx: ctx}, to.Addr, (*link).pins)
-}
-
 func (n *Network) dial(ctx context.Context, to string, trusts func(*link, ed25519.PublicKey) bool) (net.Conn, error) {
 	l := (*n.mesh.links.Load())[to]
 	if l == nil {
 		return nil, fmt.Errorf("mesh: %q is not a peer", to)
 	}
-	return n.open(ctx, l, l.workingAddr(), trusts)
-}
-
-func (n *Network) open(ctx context.Context, l *link, addr string, trusts func(*link, ed25519.PublicKey) bool) (net.Conn, error) {
-	to := l.peer.Name
 	if !l.mayUse(n.channel) {
 		return nil, fmt.Errorf("mesh: %q is not a peer on channel %d", to, n.channel)
 	}
-	conn, err := l.dial(ctx, addr, trusts, false)
+	conn, err := l.dial(ctx, l.workingAddr(), trusts, false)
 	if err != nil {
 		return nil, fmt.Errorf("mesh: dial %s: %w", to, err)
 	}

@@ -1,57 +1,68 @@
 package mesh
 
-// This file lets nodes that the pool has removed ask whom it lists (node/parting.go).
+// This file lets the two sides of a split ask each other whom their pools list (node/parting.go).
 //
-// An outsider has no link, so nothing is sent to it and none of its messages is read.
-// All that its key can do is open a stream on the Parting channel, about once a second.
+// Either side may have replaced all its keys, so an outsider is known only by Config.Origin. That is no secret
+// and proves nothing: it keeps out passers-by, and other pools. An outsider has no link, so none of its messages is read.
+// All that it can do is open a stream on the Parting channel, which counts as a handshake until it ends.
 
 import (
+	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
-
-	"golang.org/x/time/rate"
+	"fmt"
+	"io"
+	"net"
 )
 
-// outsiderBurst is how many streams an outsider may open in a row.
-const outsiderBurst = 3
+// Origin is the same at all nodes whose pools have come from one first charter.
+type Origin [sha256.Size]byte
 
-type outsider struct {
-	name    string
-	streams *rate.Limiter
-}
-
-// outsiders are by key. The map is never changed once stored.
-type outsiders map[string]*outsider
-
-// SetOutsiders replaces the nodes that may open a stream on the Parting channel although they are not peers.
-func (m *Mesh) SetOutsiders(nodes []Peer) {
-	next := make(outsiders, len(nodes))
-	for _, node := range nodes {
-		o := m.outsiderWith(node.Key)
-		if o == nil {
-			o = &outsider{node.Name, rate.NewLimiter(1, outsiderBurst)}
-		}
-		next[string(node.Key)] = o
+// Visit opens a stream on the Parting channel to whoever answers at a node's address, and returns the key
+// that was proved there. That node gains no right to dial this one. The connection lasts only as long as ctx.
+func (m *Mesh) Visit(ctx context.Context, to Peer) (net.Conn, ed25519.PublicKey, error) {
+	var shown ed25519.PublicKey
+	l := &link{mesh: m, peer: Peer{Name: to.Name, Provider: to.Provider}, ctx: ctx}
+	c, err := l.dial(ctx, to.Addr, func(_ *link, key ed25519.PublicKey) bool { shown = key; return true }, false)
+	if err != nil {
+		return nil, nil, fmt.Errorf("mesh: visit %s: %w", to.Name, err)
 	}
-	m.outsiders.Store(&next)
+	// A peer reads only the first byte. In a record of its own the rest would stay in its socket, and reset the connection.
+	if _, err := c.Write(append([]byte{byte(Parting)}, m.config.Origin[:]...)); err != nil {
+		c.abort()
+		return nil, nil, fmt.Errorf("mesh: visit %s: %w", to.Name, err)
+	}
+	return c, shown, nil
 }
 
-func (m *Mesh) outsiderWith(key ed25519.PublicKey) *outsider {
-	return (*m.outsiders.Load())[string(key)]
-}
-
-// serveOutsider hands a connection to the Parting channel's onStream, or closes it.
-func (m *Mesh) serveOutsider(o *outsider, c *tls.Conn, purpose byte) {
-	switch h := m.networks[Parting].handlers.Load(); {
-	case purpose != byte(Parting):
-		m.drops[dropForbidden].Add(1)
-	case h == nil || h.onStream == nil:
-		m.drops[dropNoListener].Add(1)
-	case !o.streams.Allow():
-		m.drops[dropTooManyStreams].Add(1)
-	default:
-		go h.onStream(o.name, c)
+// serveOutsider runs the Parting channel's onStream, with no name, until that returns or ctx ends.
+func (m *Mesh) serveOutsider(ctx context.Context, c *tls.Conn, purpose byte) {
+	closeSocket := func() { _ = c.NetConn().Close() }
+	defer closeSocket()
+	defer context.AfterFunc(ctx, closeSocket)()
+	if purpose != byte(Parting) || !m.sharesOrigin(c) {
+		m.drops[dropHandshake].Add(1)
 		return
 	}
-	_ = c.NetConn().Close()
+	h := m.networks[Parting].handlers.Load()
+	if h == nil || h.onStream == nil {
+		m.drops[dropNoListener].Add(1)
+		return
+	}
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		h.onStream("", c)
+	}()
+	select {
+	case <-served:
+	case <-ctx.Done():
+	}
+}
+
+func (m *Mesh) sharesOrigin(c *tls.Conn) bool {
+	var theirs Origin
+	_, err := io.ReadFull(c, theirs[:])
+	return err == nil && theirs == m.config.Origin
 }

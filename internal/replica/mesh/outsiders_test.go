@@ -12,7 +12,6 @@ import (
 func withOutsider(t *testing.T) (a, removed *testNode) {
 	a, removed = newTestNode(t, "a-1"), newTestNode(t, "a-2")
 	removed.SetPeers([]Peer{a.peer}, 0)
-	a.SetOutsiders([]Peer{removed.peer})
 	for channel := range channelCount {
 		a.Network(channel).Listen(func(_, _ string, message []byte) { a.got <- message }, nil, func(from string, conn net.Conn) {
 			defer conn.Close()
@@ -22,23 +21,24 @@ func withOutsider(t *testing.T) (a, removed *testNode) {
 	return a, removed
 }
 
-func greeting(t *testing.T, from, to *testNode, channel Channel) string {
-	conn, err := (&Network{mesh: from.Mesh, channel: channel}).Visit(t.Context(), to.peer)
-	if err != nil {
-		return ""
-	}
-	defer conn.Close()
-	text, _ := io.ReadAll(conn)
+// greeting opens a stream for any purpose, and names the dialler's origin.
+func greeting(t *testing.T, from, to *testNode, purpose byte) string {
+	c, err := (&link{mesh: from.Mesh, peer: to.peer, ctx: t.Context()}).dial(t.Context(), to.peer.Addr, (*link).pins, false)
+	require.NoError(t, err)
+	defer c.abort()
+	_, err = c.Write(append([]byte{purpose}, from.config.Origin[:]...))
+	require.NoError(t, err)
+	text, _ := io.ReadAll(c)
 	return string(text)
 }
 
 func TestAnOutsiderReachesOnlyTheStreamsOfParting(t *testing.T) {
 	a, removed := withOutsider(t)
 	for purpose := range 256 {
-		want := map[Channel]string{Parting: "hello a-2"}[Channel(purpose)]
-		require.Equal(t, want, greeting(t, removed, a, Channel(purpose)), "purpose %d", purpose)
+		want := map[Channel]string{Parting: "hello "}[Channel(purpose)]
+		require.Equal(t, want, greeting(t, removed, a, byte(purpose)), "purpose %d", purpose)
 	}
-	require.EqualValues(t, 255, a.Drops()["forbidden_channel"])
+	require.EqualValues(t, 255, a.Drops()["failed_handshake"])
 
 	removed.Network(Parting).Send("a-1", []byte("a message"))
 	next(t, removed.down)
@@ -46,20 +46,20 @@ func TestAnOutsiderReachesOnlyTheStreamsOfParting(t *testing.T) {
 	a.Network(Parting).Send("a-2", []byte("a message"))
 	requireDrop(t, a, "unknown_peer")
 
-	require.Empty(t, greeting(t, newTestNode(t, "b-1"), a, Parting), "a key that was never listed")
-	a.SetOutsiders(nil)
-	require.Empty(t, greeting(t, removed, a, Parting))
+	passerBy := newTestNode(t, "b-1")
+	passerBy.config.Origin[0]++
+	require.Empty(t, greeting(t, passerBy, a, byte(Parting)), "a node of another origin")
 }
 
-func TestAnOutsidersQuestionsAreRationed(t *testing.T) {
+func TestAVisitLearnsTheKeyOfWhoeverAnswers(t *testing.T) {
 	a, removed := withOutsider(t)
-	a.outsiderWith(removed.peer.Key).streams.SetLimit(0) // No time passes.
-	for range outsiderBurst {
-		require.NotEmpty(t, greeting(t, removed, a, Parting))
-		a.SetOutsiders([]Peer{removed.peer})
+	for _, want := range []string{"hello ", "hello a-2"} {
+		conn, key, err := removed.Visit(t.Context(), Peer{Name: "a-1", Addr: a.peer.Addr, Key: removed.peer.Key})
+		require.NoError(t, err)
+		text, _ := io.ReadAll(conn)
+		_ = conn.Close() // The other end has closed it.
+		require.Equal(t, want, string(text))
+		require.Equal(t, a.peer.Key, key)
+		a.SetPeers([]Peer{removed.peer}, 0)
 	}
-	require.Empty(t, greeting(t, removed, a, Parting))
-
-	a.SetPeers([]Peer{removed.peer}, 0)
-	require.NotEmpty(t, greeting(t, removed, a, Index), "it has been admitted again")
 }

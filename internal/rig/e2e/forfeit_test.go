@@ -227,18 +227,24 @@ func partAndChoose(t *testing.T, providers int) {
 	}
 	awaitAssurance(t, client.Certified, first...)
 
-	id, home := second[0].Provider, t.TempDir()
+	back := joinAgain(t, filepath.Join(f.Dir, second[0].Provider), dirs)
+	require.True(t, isUndone(readFlight(t, back, flights[second[0]].ID).Flags))
+}
+
+// joinAgain takes a provider whose nodes have stopped into the pool of some members, by the steps for a lost key.
+func joinAgain(t *testing.T, old string, members []string, backupOptions ...string) *client.Client {
+	id, home := filepath.Base(old), t.TempDir()
 	t.Cleanup(func() { forgetMarks(t, home) })
-	old, again, backup := filepath.Join(f.Dir, id), filepath.Join(home, id), filepath.Join(home, "book.backup")
-	airpact(t, "backup", "--dir", old, backup)
+	again, backup := filepath.Join(home, id), filepath.Join(home, "book.backup")
+	airpact(t, append([]string{"backup", "--dir", old, backup}, backupOptions...)...)
 	airpact(t, "init", "provider", "--dir", again, "--id", id, "--node", newPlace(t, id+"-a"), "--secret-from", old)
-	amend(t, dirs, "--admit", filepath.Join(again, pool.CardFile))
-	airpact(t, "charter", "export", "--dir", dirs[0], home)
+	amend(t, members, "--admit", filepath.Join(again, pool.CardFile))
+	airpact(t, "charter", "export", "--dir", members[0], home)
 	airpact(t, "init", "join", "--dir", again, filepath.Join(home, node.FirstCharterFile), filepath.Join(home, node.CharterFile))
 	background(t, "node", "--dir", filepath.Join(again, id+"-a"))
 	awaitStatus(t, operator(t, memberOf(t, again)), "the provider is back", votes)
 	airpact(t, "restore", "--dir", again, backup)
-	require.True(t, isUndone(readFlight(t, operator(t, memberOf(t, again)), flights[second[0]].ID).Flags))
+	return operator(t, memberOf(t, again))
 }
 
 // The first node of each side may have stopped for the fork a moment earlier. Each of the others is still a majority with the liar.

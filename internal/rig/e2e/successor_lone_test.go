@@ -11,7 +11,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // leftByALoneSurvivor returns a pool of three that is down, while the successor of skyledger runs and has cleared plan(2).
@@ -43,15 +42,14 @@ func TestOneProvidersNoticeStopsNoRivalAsThePoolReturns(t *testing.T) {
 	file(t, clients["halden"], 4)
 }
 
-// Only the administrator's word, in --alone, says that the others never return.
-func TestKnownIssueAMajorityThatReturnsBesideALoneSuccessorClearsTheSameSky(t *testing.T) {
+// One notice cannot stop the majority, but two providers' word stops the successor.
+func TestALoneSuccessorStopsOnceTheMajorityReturns(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	p, clients := leftByALoneSurvivor(t)
-	old := []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
-	boot(t, old...)
-	require.NoError(t, pool.WaitReady(patient(t), old...))
-	known.Issue(t, errOf(clients["corvid"].File(patient(t), "same-sky", plan(2))) != nil, "both pools have cleared one sky")
+	boot(t, p.Node("corvid-1"), p.Node("halden-1"))
+	awaitParting(t, p.Node("skyledger-1"))
+	file(t, clients["corvid"], 3)
 }
 
 func TestANodeThatIsAddedToASuccessorHasItsNotices(t *testing.T) {

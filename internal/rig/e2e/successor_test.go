@@ -271,12 +271,19 @@ func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
 	// One of its copies is lost.
 	require.NoError(t, os.RemoveAll(filepath.Join(p.Node("skyledger-3").Dir, node.IndexDir)))
 	require.Contains(t, foundSuccessor(t, sky), "cannot stop their nodes")
+	for _, n := range p.NodesOf("halden") { // The successor would stop beside a pool that runs.
+		n.Pause()
+	}
 	restart()
 	requireBook(t, clients["skyledger"])
 	requireBlocks(t, rivals, clients["skyledger"])
 	requireBlocks(t, late, clients["skyledger"])
 	awaitLogLine(t, p.Node("corvid-1"), "has left this pool for a successor")
+	for _, n := range p.NodesOf("halden") {
+		n.Resume()
+	}
 	file(t, clients["corvid"], 5)
+	awaitParting(t, p.NodesOf("skyledger")...)
 }
 
 // A pool that has lost its majority cannot be upgraded first.

@@ -20,7 +20,7 @@ type Departed struct {
 	// Keys are the provider's and its nodes'. A card that has none of them is for new folders, which found a first book.
 	Keys []ed25519.PublicKey `json:"keys"`
 	Book *Book               `json:"book"`
-	// Removal is nil for one that was removed before pool version 6, or from an earlier pool.
+	// Removal is nil for one that was removed before pool version 6, or that an earlier pool has no reason to ask.
 	Removal *Removal `json:"removal,omitempty"`
 }
 
@@ -28,13 +28,28 @@ type Departed struct {
 type Removal struct {
 	// Version is that of the first charter without the provider.
 	Version uint64 `json:"version"`
-	// Providers counts the pool that it left, itself included.
+	// Providers counts the pool that it left, itself included. It is zero if that was an earlier pool.
 	Providers int    `json:"providers"`
 	Nodes     []Node `json:"nodes"`
 }
 
 // recordsRemovals reports whether every removed provider is noted. Delete it once the oldest live version is 6.
 func (c *Charter) recordsRemovals() bool { return c.InForce() >= 6 }
+
+// recordsLeftBehind reports whether a successor notes who may still run an earlier pool. Delete it once the oldest live version is 7.
+func (c *Charter) recordsLeftBehind() bool { return c.InForce() >= 7 }
+
+// IsLeftBehind reports whether a successor was founded without the provider, which may be clearing flights elsewhere.
+func (d Departed) IsLeftBehind() bool { return d.Removal != nil && d.Removal.Providers == 0 }
+
+// LastListing returns the key and the nodes of a provider that has a Removal.
+func (d Departed) LastListing() Provider {
+	p := Provider{ID: d.ID, Nodes: d.Removal.Nodes}
+	if len(d.Keys) > 0 {
+		p.Key = d.Keys[0]
+	}
+	return p
+}
 
 // HasRemovals reports whether the text has a field that releases before pool version 6 cannot read.
 func (c *Charter) HasRemovals() bool {

@@ -129,10 +129,15 @@ func (u *Update) message() []byte {
 // Sign signs the update with the provider's present key.
 func (u *Update) Sign(key ed25519.PrivateKey) { u.Signature = ed25519.Sign(key, u.message()) }
 
+// IsSignedBy reports whether a key has signed the update. The key may be malformed.
+func (u *Update) IsSignedBy(key ed25519.PublicKey) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, u.message(), u.Signature)
+}
+
 // SignsNext reports whether u is signed as its provider's next update. It may fit only after a rival's, which frees a name.
 func (c *Charter) SignsNext(u *Update) bool {
 	p := c.Provider(u.Provider)
-	return p != nil && u.Revision == p.Revision && ed25519.Verify(p.Key, u.message(), u.Signature)
+	return p != nil && u.Revision == p.Revision && u.IsSignedBy(p.Key)
 }
 
 // Updated returns the charter that u makes of c.
@@ -143,7 +148,7 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 		return nil, fmt.Errorf("the update is not for a member of pool %q", c.Pool)
 	case u.Revision != old.Revision:
 		return nil, ErrApplied
-	case !ed25519.Verify(old.Key, u.message(), u.Signature):
+	case !u.IsSignedBy(old.Key):
 		return nil, fmt.Errorf("the update is not signed by the present key of %s", old.ID)
 	}
 	next := *c

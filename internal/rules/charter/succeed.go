@@ -18,7 +18,8 @@ func (c *Charter) Remove(id string) {
 
 // Succeeded returns the charter of a successor. Its providers are those that have signed
 // one of the updates, which give them new keys. Their order does not matter.
-func (c *Charter) Succeeded(updates []*Update) (*Charter, error) {
+// hasForfeited says that c's pool has removed providers which may have gone on without it.
+func (c *Charter) Succeeded(updates []*Update, hasForfeited bool) (*Charter, error) {
 	next := c
 	for _, p := range c.Providers {
 		for _, u := range updates {
@@ -37,9 +38,25 @@ func (c *Charter) Succeeded(updates []*Update) (*Charter, error) {
 			next.Remove(p.ID)
 		}
 	}
-	for i := range next.Departed {
-		next.Departed[i].Removal = nil // No fork of the successor can include them.
-	}
+	next.Departed = c.leftBehindBy(next, hasForfeited)
 	next.Amendments++
 	return next, next.Validate()
+}
+
+// leftBehindBy returns the Departed of c's successor. Those that may be in another pool keep a Removal, so that they can be asked.
+func (c *Charter) leftBehindBy(next *Charter, hasForfeited bool) []Departed {
+	all := slices.Clone(c.Departed)
+	for i, d := range all {
+		mayRun := d.IsLeftBehind() || d.Removal != nil && hasForfeited
+		all[i].Removal = nil
+		if mayRun && c.recordsLeftBehind() {
+			all[i].Removal = &Removal{Version: d.Removal.Version, Nodes: d.Removal.Nodes}
+		}
+	}
+	for _, p := range c.Providers {
+		if next.Provider(p.ID) == nil && c.recordsLeftBehind() {
+			all = append(all, Departed{ID: p.ID, Keys: p.Keys(), Removal: &Removal{Version: next.Version, Nodes: p.Nodes}})
+		}
+	}
+	return all
 }

@@ -15,10 +15,10 @@ func TestOnlyProvidersOwnSignaturesMakeASuccessor(t *testing.T) {
 		return u
 	}
 	first, second := c.Providers[0].ID, c.Providers[1].ID
-	_, err := c.Succeeded([]*Update{keys(0, second)})
+	_, err := c.Succeeded([]*Update{keys(0, second)}, false)
 	require.ErrorContains(t, err, "not signed")
 
-	next, err := c.Succeeded([]*Update{keys(0, first)})
+	next, err := c.Succeeded([]*Update{keys(0, first)}, false)
 	require.NoError(t, err)
 	require.Len(t, next.Providers, 1)
 	require.Equal(t, publicOf("new "+first), next.Providers[0].Key)

@@ -12,4 +12,5 @@
 //	move.pml      a seat that moves while leaders change
 //
 // The folder rivals models a lying provider, moves one that hides the moves of seats, and removals one that hides a removal.
+// The folder splits models which of two pools stops.
 package model
