@@ -36,7 +36,8 @@ any rival, and name that file with --against.`,
 			err = signMove(cmd, m, places, *against, *out)
 		}
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Stop each node that has moved. Copy its folder from %s to its new machine, with its data if that is left, and start it.\n", m.Dir)
+			fmt.Fprintf(cmd.OutOrStdout(), "Stop each node that has moved, and take its folder to the new machine. Copy the files of %s into it, and start it.\n"+
+				"Use the copy of its folder in %s only if its own is lost, since that may have older settings.\n", m.NodeDir("NAME")+pool.MoveSuffix, m.Dir)
 		}
 		return err
 	})

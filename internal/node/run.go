@@ -146,6 +146,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer unlock()
+	if !options.isReadOnly() {
+		if err := takePlace(options.Dir, config); err != nil {
+			return err
+		}
+	}
 	if options.PprofAddr != "" {
 		stop, err := servePprof(options.PprofAddr)
 		if err != nil {

@@ -9,15 +9,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
+
+// MoveSuffix names, after a node, the folder with what that node needs in order to move with its own folder.
+const MoveSuffix = ".move"
 
 // Place says where a node will run.
 type Place struct {
@@ -31,6 +36,8 @@ type Place struct {
 	// Zone is the physical id of the host's zone, or empty.
 	Zone      string
 	alwaysTLS bool
+	// keepsCertificate says that TLSCert and TLSKey come from the copy of the node's folder, which may be out of date.
+	keepsCertificate bool
 }
 
 func (p Place) needsTLS() bool { return p.alwaysTLS || !node.IsLoopback(p.Host) }
@@ -77,11 +84,11 @@ func (m *Member) MoveNodes(ctx context.Context, places []Place) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.reconfigure(places), m.renewCopies(charters))
+	return errors.Join(m.reconfigure(places, charters.Present), m.renewCopies(charters))
 }
 
-// renewCopies gives the charters to the copies of nodes' folders here. Such a copy is put over its node's own
-// after a move, and an older charter would take away the new addresses. A node that runs here keeps its own.
+// renewCopies gives the charters to the copies of nodes' folders here. Such a copy may stand in for a lost
+// folder, and an older charter would lack the new addresses. A node that runs here keeps its own.
 func (m *Member) renewCopies(charters node.Charters) (failed error) {
 	for _, dir := range m.nodeDirs() {
 		held, unread := node.ReadCharters(dir)
@@ -116,7 +123,7 @@ func (m *Member) SignMove(present *charter.Charter, places []Place, path string)
 	if err := errors.Join(node.WriteJSON(path, u), m.RenewCard(moved)); err != nil {
 		return err
 	}
-	return m.reconfigure(places)
+	return m.reconfigure(places, nil)
 }
 
 // Relay hands the pool a provider's signed change to its own entry.
@@ -126,8 +133,8 @@ func (m *Member) Relay(ctx context.Context, u *charter.Update) (*charter.Charter
 		return p != nil && p.Key.Equal(u.Key) && reflect.DeepEqual(p.Nodes, u.Nodes)
 	})
 	if err == nil && u.Provider == m.ID {
-		if err := m.RenewCard(next); err != nil { // As a plain failure, this would have the new keys removed.
-			return next, fmt.Errorf("%w: the charter has the change, but %s does not: %w", client.ErrOutcomeUnknown, CardFile, err)
+		if err := errors.Join(m.RenewCard(next), node.KeepUpdates(m.Dir, u)); err != nil { // As a plain failure, this would have the new keys removed.
+			return next, fmt.Errorf("%w: the charter has the change, but %s does not: %w", client.ErrOutcomeUnknown, m.Dir, err)
 		}
 	}
 	return next, err
@@ -145,7 +152,7 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 		if err != nil {
 			return fmt.Errorf("put a copy of the node's folder here, without its data: %w", err)
 		}
-		// The folder will be copied over the node's own. One with no key leaves the node its key.
+		// The folder may have to stand in for the node's own. One with no key serves only a node that keeps its folder.
 		if _, err := node.ListedKey(filepath.Join(m.NodeDir(place.Name), node.KeyFile), u.Nodes[at].Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("renew this copy of the node's folder: %w", err)
 		}
@@ -155,6 +162,7 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 		generated := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == place.Name && n.Certificate != "" })
 		if place.TLSCert == "" && !generated {
 			place.TLSCert, place.TLSKey = config.TLSCert, config.TLSKey
+			place.keepsCertificate = config.TLSCert != "" || !place.needsTLS()
 		}
 		was := u.Nodes[at]
 		u.Nodes[at] = place.listing(was.Key)
@@ -163,7 +171,8 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 	return nil
 }
 
-func (m *Member) reconfigure(places []Place) error {
+// reconfigure puts the places in the nodes' folders here. moved is the charter that lists them, or nil.
+func (m *Member) reconfigure(places []Place, moved *charter.Charter) error {
 	for _, place := range places {
 		config, err := node.ReadConfig(m.NodeDir(place.Name))
 		if err != nil {
@@ -173,6 +182,9 @@ func (m *Member) reconfigure(places []Place) error {
 		if err != nil {
 			return err
 		}
+		if err := place.writeMove(m.NodeDir(place.Name), config, moved, known.Certificate != ""); err != nil {
+			return err
+		}
 		for i := range m.Nodes {
 			if m.Nodes[i].Name == place.Name {
 				m.Nodes[i] = known
@@ -180,4 +192,23 @@ func (m *Member) reconfigure(places []Place) error {
 		}
 	}
 	return errors.Join(m.Save(), m.WriteFile())
+}
+
+// writeMove makes the folder with MoveSuffix beside dir, whose settings are config.
+func (p Place) writeMove(dir string, config *node.Config, moved *charter.Charter, hasNewCertificate bool) error {
+	out := dir + MoveSuffix
+	if err := errors.Join(os.RemoveAll(out), durable.MkdirAll(out, 0o700)); err != nil {
+		return err
+	}
+	if hasNewCertificate {
+		for _, name := range []string{node.CertFile, node.CertKeyFile} {
+			if err := copyFile(filepath.Join(dir, name), filepath.Join(out, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return node.WriteJSON(filepath.Join(out, node.PlaceFile), node.Place{
+		Name: p.Name, ListenAPI: config.ListenAPI, ListenPeers: config.ListenPeers, Zone: config.Zone,
+		KeepsCertificate: p.keepsCertificate, TLSCert: config.TLSCert, TLSKey: config.TLSKey, Charter: moved,
+	})
 }

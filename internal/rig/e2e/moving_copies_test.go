@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
@@ -28,5 +29,38 @@ func TestTheCopyOfAMovedNodesFolderHasTheCharterWithItsNewAddress(t *testing.T) 
 		require.NoError(t, err)
 		listed, _ := charters.Present.Node(moved.Name)
 		require.Equal(t, fmt.Sprint("http://127.0.0.1:", port), listed.URL, n.Name)
+	}
+}
+
+func TestANodeThatMovesKeepsTheSettingsThatOnlyItsMachineHad(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := newPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:1]})
+	office := filepath.Join(t.TempDir(), "office")
+	require.NoError(t, os.CopyFS(office, os.DirFS(filepath.Dir(p.Nodes[0].Dir))))
+	command := []string{"charter", "move-node", "--dir", office}
+	for _, n := range p.Nodes {
+		config, err := node.ReadConfig(n.Dir)
+		require.NoError(t, err)
+		config.RetentionDays = 400
+		require.NoError(t, config.Write(n.Dir))
+		command = append(command, newPlace(t, n.Name))
+	}
+	require.NoError(t, p.Start(patient(t)))
+	require.Contains(t, airpact(t, command...), "NAME"+pool.MoveSuffix)
+	for _, n := range p.Nodes {
+		n.Stop()
+	}
+	for _, n := range p.Nodes {
+		require.NoError(t, os.CopyFS(n.Dir, os.DirFS(filepath.Join(office, n.Name+pool.MoveSuffix))))
+		require.NoError(t, n.Start())
+	}
+	file(t, operator(t, memberOf(t, office)), 1)
+	for i, n := range p.Nodes {
+		awaitStatus(t, operator(t, memberOf(t, office)).At(i), "it serves at its new address", func(s *client.Status) bool { return s.Ready })
+		config, err := node.ReadConfig(n.Dir)
+		require.NoError(t, err)
+		require.EqualValues(t, 400, config.RetentionDays)
+		require.NoFileExists(t, filepath.Join(n.Dir, node.PlaceFile))
 	}
 }
