@@ -36,10 +36,10 @@ func (f *flight) groundAt(p place) span {
 		return ground
 	}
 	ground := f.homeAltitude()
-	if f.isHome(p) || f.isAtAHome(p) {
+	if f.isAtAHome(p) && p.radiusM <= samePadM { // An aeroplane may glide or circle out over other ground.
 		return ground
 	}
-	f.doubts.ask(string(heights.NoGround), "the aircraft comes down away from home, where the ground is unknown; give its lowest and highest, in metres above sea level")
+	f.doubts.ask(string(heights.NoGround), "the aircraft may come down away from home, where the ground is unknown; give its lowest and highest, in metres above sea level")
 	if f.aloft {
 		return ground.with(exactly(LowestGroundM))
 	}
@@ -54,7 +54,7 @@ func (f *flight) landingGround(p place) span {
 	return f.groundAt(p)
 }
 
-// isAtAHome reports whether a place is over the take-off, however widely the aircraft may circle or glide there.
+// isAtAHome reports whether the middle of a place is over the take-off.
 func (f *flight) isAtAHome(p place) bool {
 	home := f.homePosition()
 	if !f.gaps.StartsAloft {

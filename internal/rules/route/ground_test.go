@@ -67,6 +67,8 @@ func TestADroneInTheAirHoldsAllTheSkyOverUnknownGround(t *testing.T) {
 func TestOnlyTheTakeOffItselfIsAtItsElevation(t *testing.T) {
 	const besideTheRoof = "3 21 0 0 0 0 45.0002 -93 0"
 	require.ErrorContains(t, doubtOf(t, plan(arduCopter, "", takeOff, north, besideTheRoof)), "set ground_elevation_m")
+	steep := with(plan(arduCopter, "", takeOff, "3 16 0 0 0 0 45.001 -93 100", landAtHome), asAeroplane)
+	require.ErrorContains(t, doubtOf(t, steep), "set ground_elevation_m", "it glides past its strip")
 	fromTheAir := with(hop("takeoff", 5), func(r *Request) {
 		r.Waypoints, r.TakesOff, r.Lands, r.GroundElevationM = append(r.Waypoints, r.Waypoints[0]), new(false), nil, nil
 	})
@@ -93,4 +95,12 @@ func TestATakeOffInFeetOverLowGroundHoldsTheMetresToo(t *testing.T) {
 	r := with(hop("takeoff", 60), func(r *Request) { r.TakeoffElevationM, r.GroundElevationM = new(36.0), []float64{10, 12} })
 	require.NoError(t, doubtOf(t, r))
 	checkSightings(t, r, []sighting{{-93, 45.0045, 11 + 60 - 28, 80}}, nil)
+}
+
+func TestAMissionWithNoTakeOffSaysThatItBeginsInTheAir(t *testing.T) {
+	r := with(request("QGC WPL 110\n0 1 0 16 0 0 0 0 0 0 0 1\n1 0 0 16 0 0 0 0 45 -93 300 1\n2 0 0 21 0 0 0 0 45.009 -93 250 1\n"), level)
+	r.Aircraft = "copter"
+	require.ErrorContains(t, doubtOf(t, r), "set home")
+	r.TakesOff = new(false)
+	require.NoError(t, doubtOf(t, r))
 }

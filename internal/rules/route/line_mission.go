@@ -148,6 +148,9 @@ func (f *flight) asMission(stepM float64) (*mission.Mission, *Request, error) {
 	}
 	r.Aircraft = "copter"
 	r.Stops, r.TakesOff, r.Lands, r.Above, r.AltitudeM, r.CruiseHeightsM = nil, nil, nil, "", nil, nil
+	if w.Home == nil {
+		r.TakesOff = new(false)
+	}
 	err = w.chooseAutopilot()
 	return &w.Mission, r, err
 }

@@ -27,6 +27,10 @@ func (f *flight) begin(first *mission.Item) {
 	case isTakeOff(first):
 		f.now = place{at: *first.At, altitude: f.homeAltitude()}
 	case first.Reference != mission.SameAsNow: // The mission begins in the air.
+		if f.request.TakesOff == nil {
+			f.doubts.ask("home", "the mission has no take-off and no home, so nothing holds the way to its first waypoint; "+
+				"give the take-off's longitude and latitude, or if it begins in the air, give takes_off=false")
+		}
 		f.now, f.flying, f.gaps.StartsAloft = f.placeOf(first), true, true
 		f.stay(span{}, span{})
 	}
