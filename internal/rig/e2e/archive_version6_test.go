@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
@@ -169,6 +170,22 @@ func planAt(center client.LngLat, start time.Time) client.FlightRequest {
 	return client.FlightRequest{Volumes: aloftVolumes(center, 20, start, time.Minute)}
 }
 
+// requireSameMission demands the same map and options. Only the fence's corners may have moved, by the centimetres that now mark them as Airpact's.
+func requireSameMission(t *testing.T, was, now client.Route) {
+	const corners = `features.#(properties.kind=="fence").geometry.coordinates.0.@flatten`
+	for _, path := range []string{`features.#(properties.kind!="fence")#`, "features.#.properties"} {
+		require.JSONEq(t, gjson.Get(was.File, path).Raw, gjson.Get(now.File, path).Raw)
+	}
+	wasCorners, nowCorners := gjson.Get(was.File, corners).Array(), gjson.Get(now.File, corners).Array()
+	require.NotEmpty(t, wasCorners)
+	require.Len(t, nowCorners, len(wasCorners))
+	for k, degrees := range wasCorners {
+		require.InDelta(t, degrees.Num, nowCorners[k].Num, 5e-7)
+	}
+	was.File = now.File
+	require.Equal(t, was, now)
+}
+
 func requireAnswersOf6(t *testing.T, p *pool.Pool, was *answersOf6) {
 	home, rival := nodeClient(t, p.Nodes[0]), nodeClient(t, p.Nodes[1])
 	start, shifted := was.Flights[0].Volumes[0].Start, was.Flights[1]
@@ -180,7 +197,7 @@ func requireAnswersOf6(t *testing.T, p *pool.Pool, was *answersOf6) {
 	require.Equal(t, was.Pads.Pads, now.Pads.Pads)
 	require.Equal(t, was.Outrankings, now.Outrankings)
 	require.Equal(t, was.Stops, now.Stops)
-	require.Equal(t, was.Mission.Route, now.Mission.Route)
+	requireSameMission(t, *was.Mission.Route, *now.Mission.Route)
 	require.Equal(t, was.Track.Legs, now.Track.Legs)
 	require.Equal(t, was.Geozones, now.Geozones)
 
