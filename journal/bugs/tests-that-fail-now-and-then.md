@@ -8,7 +8,7 @@
 | `TestAReceiverHearsOfAnUndoneFilingThatWasNeverAnswered` | 4 in 600 | The commit came at the instant of the webhook's turn. If the webhook recorded the flight first, the filing had nothing to wait for, and was rightly answered | The commit comes 50 ms later. It passed 1,200 times |
 | `TestPodsKeepWhatTheirSecretsHaveNotHeardOf` | 1 in 4, at first | A seat refuses old disks in two ways. It waits if it has applied all its log. Otherwise it applies the rest, and then halts. The test knew only the first one's words | It takes either, and still demands that no pod is ready. With the first way switched off, it passed 4 times |
 
-**A fault of the product, still open.** `TestABusierBranchDoesNotPassForWhatFollowedAnUndoneChange` fails about once in 7,000 runs. A flight remembers two bytes of each of its last eight tokens, and tokens are random. If an undone token begins like one of them, the winning branch's version seems to follow from it, and the flight is not flagged. All seven failures whose tokens we printed had such a match. Longer forebears would change the stored entry and the state's hash, so they need a pool version. It is the known issue `AnUndoneTokenPassesForAForebear`, and the first test is unchanged.
+**A fault of the product, fixed in pool version 7.** `TestABusierBranchDoesNotPassForWhatFollowedAnUndoneChange` fails about once in 7,000 runs. A flight remembers two bytes of each of its last eight tokens, and tokens are random. If an undone token begins like one of them, the winning branch's version seems to follow from it, and the flight is not flagged. All seven failures whose tokens we printed had such a match. Longer forebears would change the stored entry and the state's hash, so they need a pool version. [That fix](undone-change-passes-by-chance-or-count.md) left the test unchanged.
 
 **Left as they are.** These tests use real time, and each failed once, when its process had only idle processors and got none for over a second. CI runs neither in that way.
 

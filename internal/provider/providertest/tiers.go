@@ -34,6 +34,20 @@ func (pool *Pool) Branch() (back func()) {
 	return func() { pool.rebuild(func(g *group) { g.entries = dropped }) }
 }
 
+// Mark returns the log's present length, for BranchAt.
+func (pool *Pool) Mark() (entries int) {
+	l := pool.anyLog()
+	l.change(func() { entries = len(l.group.entries) })
+	return entries
+}
+
+// BranchAt is Branch from a Mark. What it drops was certified, so no book has a record of it.
+func (pool *Pool) BranchAt(mark int) (back func()) {
+	l := pool.anyLog()
+	l.change(func() { l.group.certifiedEntries = mark })
+	return pool.Branch()
+}
+
 func (pool *Pool) rebuild(edit func(*group)) {
 	g := pool.anyLog().group
 	pool.anyLog().change(func() {

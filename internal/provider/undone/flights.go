@@ -21,7 +21,7 @@ import (
 
 // Descends reports whether e is the same version of a flight as was, or a later one in the same lineage.
 func Descends(e, was *index.Entry) bool {
-	hasItsStates := e.Declared >= was.Declared && e.Restated >= was.Restated
+	hasItsStates := e.Declared >= was.Declared && e.Restated >= was.Restated && e.HasTakeOffOf(was)
 	switch {
 	case e.Token != was.Token:
 		later, _ := e.Succeeds(was)
@@ -186,13 +186,19 @@ func (h Lineage) RecordDeclared(ctx context.Context, e *index.Entry) error {
 	return nil
 }
 
-// RecordReported is RecordTold for the flight, which may be nil, that the answer to a report shows off nominal.
+// RecordReported is RecordTold for the flight, which may be nil, that the answer to a report shows off nominal or in the air.
+//
+// A branch that lacks a take-off ends the flight with its plan, and raises no alarm for a silent drone. A branch that has
+// the take-off does raise one, so the later reports of a drone inside its plan change no record.
+//
 // It can do without the book, since a drone's reports must not fail for that.
 func (h Lineage) RecordReported(ctx context.Context, e *index.Entry) {
 	if e == nil || !h.k.flights.Owns(e) {
 		return
 	}
-	if e.State > index.Activated && !h.k.IsCertified(e) {
+	isAlarmInDoubt := e.State > index.Activated && !h.k.IsCertified(e)
+	isTakeOffInDoubt := e.HasTakenOff() && !h.k.isAllCertified() // A place moves no cursor.
+	if isAlarmInDoubt || isTakeOffInDoubt {
 		ctx, cancel := context.WithTimeout(ctx, book.OptionalWait)
 		defer cancel()
 		_ = h.RecordTold(ctx, e) // The next report tries again.
@@ -220,10 +226,30 @@ func (h Lineage) RecordTold(ctx context.Context, e *index.Entry) error {
 			if has || !Descends(e, told.Entry) || IsUndone(told, e) && !e.State.Closed() {
 				return nil
 			}
+			if differsOnlyInTheAir(e, told.Entry) { // The record's refusal or declaration is still the last.
+				basis = max(basis, attempts.Basis(told.Basis))
+			}
 		}
 		if err := k.book.Do(ctx, told.ReplaceOn(uint64(basis), records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
 			return err
 		}
+	}
+}
+
+// differsOnlyInTheAir reports whether two versions of a flight have one plan and one state, and the same last alarm.
+func differsOnlyInTheAir(e, was *index.Entry) bool {
+	return e.Token == was.Token && e.State == was.State && e.LastAlarm() == was.LastAlarm()
+}
+
+// keepUp moves a flight's record on to a certified version, before the flight forgets the recorded token and is flagged for that.
+func (h Lineage) keepUp(ctx context.Context, e *index.Entry) {
+	if h.k.reviewer.noneTold.Load() {
+		return
+	}
+	if told, _ := h.k.records.Told(e.ID); told != nil && e.Version >= told.Entry.Version+index.KeptAncestors/2 {
+		ctx, cancel := context.WithTimeout(ctx, book.OptionalWait)
+		defer cancel()
+		_ = h.RecordTold(ctx, e) // The next answer tries again.
 	}
 }
 
@@ -276,6 +302,9 @@ func (t Telling) Tell(ctx context.Context, e *index.Entry) (Assurance, error) {
 	expired := e.State == index.Ended && e.Expires <= t.k.index.Now() // That happens in any lineage.
 	if !a.Certified && !expired && t.RecordTold(ctx, e) != nil {
 		return a, fail.UnknownOutcome()
+	}
+	if a.Certified {
+		t.keepUp(ctx, e)
 	}
 	return a, nil
 }

@@ -7,8 +7,8 @@
 //
 //   - A flight that the index has lost is archived as cancelled, so nothing can refile it. The flag is
 //     lifted if the branch that lacked it is undone in turn.
-//   - A flight with another version in force, or without a declaration or an alarm, is flagged until its operator gives it a new
-//     token or closes it.
+//   - A flight with another version in force, or without a take-off, a declaration or an alarm, is flagged until its operator
+//     gives it a new token or closes it.
 //
 // Custodians (custody.go) and authorities (raw.go) have notes of the same kind.
 package undone

@@ -67,7 +67,7 @@ func (h Lineage) certifiedAt(ctx context.Context, call writes.Call, cursor uint6
 
 // AllCertified reports whether all that has been seen in this lineage is certified. It is for a write that has no one entry.
 func (h Lineage) AllCertified() (bool, error) {
-	certified := h.k.log.IsCertified(h.k.index.Cursor() + 1) // Terms move no cursor.
+	certified := h.k.isAllCertified()
 	if h.Ended() {
 		return false, fail.UnknownOutcome()
 	}
@@ -76,3 +76,6 @@ func (h Lineage) AllCertified() (bool, error) {
 
 // IsCertified reports whether the log is certified as far as an entry needs. It proves nothing if the lineage has ended.
 func (k *Keeper) IsCertified(e *index.Entry) bool { return k.log.IsCertified(records.DecidedAt(e)) }
+
+// isAllCertified is IsCertified for all that the index has applied, even what moved no cursor.
+func (k *Keeper) isAllCertified() bool { return k.log.IsCertified(k.index.Cursor() + 1) }

@@ -162,7 +162,7 @@ func (k *Keeper) Settler() attempts.Step {
 		if lineage.Ended() {
 			return false, ErrIndexReplaced
 		}
-		if len(txn.Deletes) > 0 {
+		if len(txn.Deletes) > 0 && k.isAllCertified() { // A take-off may have been recorded since this step began.
 			err = k.book.Do(ctx, txn)
 		}
 		return len(ids) > 0, err

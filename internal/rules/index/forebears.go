@@ -16,6 +16,44 @@ type Forebears [8 * forebearBytes]byte
 
 const forebearBytes = 2
 
+// KeptAncestors is how many earlier tokens a flight remembers from pool version 7.
+const KeptAncestors = 16
+
+// descent is what shows, from pool version 7, that a version of a flight has followed from another.
+type descent struct {
+	// ancestors are eight bytes of each of its last KeptAncestors tokens, the latest first. Two bytes can match by chance.
+	ancestors []uint64
+	// tookOff is the present at the last report that put its drone in the air, or zero. It never goes back, and outlasts the flight's end.
+	tookOff int64
+}
+
+func (d *descent) fields(k *codec) {
+	list(k, &d.ancestors, KeptAncestors, func(name *uint64) { number(k, name) })
+	number(k, &d.tookOff)
+}
+
+func ancestorName(t Token) uint64 { return binary.LittleEndian.Uint64(t[:]) }
+
+// descend gives a flight that replaces was, which may be nil, its descent. It may be called again.
+func (s *state) descend(e, was *Entry) {
+	if was == nil || !e.hasForebears() || s.edition().gated < 7 {
+		return
+	}
+	e.descent = was.descent
+	if e.Token != was.Token {
+		e.ancestors = latestFirst(ancestorName(was.Token), was.ancestors, KeptAncestors)
+	}
+	if e.Places.anyAloft() && !was.Places.anyAloft() {
+		e.tookOff = max(was.tookOff+1, s.clock.Present())
+	}
+}
+
+// HasTakenOff reports whether the index has dated a take-off of a flight's drone.
+func (e *Entry) HasTakenOff() bool { return e.tookOff != 0 }
+
+// HasTakeOffOf reports whether a flight knows of the last take-off that another version knows of, or of a later one.
+func (e *Entry) HasTakeOffOf(was *Entry) bool { return e.tookOff >= was.tookOff }
+
 // inherit gives a flight that replaces was its forebears.
 func (s *state) inherit(e, was *Entry) {
 	if was == nil || !e.hasForebears() || s.former.Load() {
@@ -29,11 +67,16 @@ func (s *state) inherit(e, was *Entry) {
 
 func (e *Entry) hasForebears() bool { return e.Kind == Reservation && e.Source == FromFlight }
 
-// Succeeds reports whether a flight's token came after that of another version, on one branch. It is
-// not known if that is too far back, or from an earlier release. Then it goes by their counts.
+// Succeeds reports whether a flight's token came after that of another version, on one branch. A version that is
+// over KeptAncestors tokens back counts as one of another branch.
+//
+// Before pool version 7, it is not known if the other is too far back, or from an earlier release. Then it goes by their counts.
 func (e *Entry) Succeeds(was *Entry) (later, known bool) {
 	if e.Version <= was.Version || e.Granted <= was.Granted {
 		return false, true
+	}
+	if e.gated >= 7 && was.gated >= 7 {
+		return slices.Contains(e.ancestors, ancestorName(was.Token)), true
 	}
 	for forebear := range slices.Chunk(e.Forebears[:], forebearBytes) {
 		if bytes.HasPrefix(was.Token[:], forebear) {

@@ -38,13 +38,3 @@ func TestKnownIssueBriefPlansRingAHub(t *testing.T) {
 	}
 	known.Issue(t, granted < 30, "%d plans of two minutes each ring a hub for an hour", granted)
 }
-
-func TestKnownIssueAnUndoneTokenPassesForAForebear(t *testing.T) {
-	undone := &Entry{Token: Token{7, 7, 1}, Version: 2, Granted: 2}
-	otherBranch, its := &Entry{Token: Token{7, 7, 2}, Version: 2, Granted: 2}, &Entry{Token: Token{9}, Source: FromFlight, Version: 3, Granted: 3}
-	newPool(t).state.Load().inherit(its, otherBranch)
-	follows, _ := its.Succeeds(otherBranch)
-	require.True(t, follows)
-	follows, _ = its.Succeeds(undone)
-	known.Issue(t, !follows, "a version seems to follow from an undone one, whose token begins like its forebear's")
-}
