@@ -36,6 +36,8 @@ type Pad struct {
 // PadList holds every provider's pads, the oldest first.
 type PadList struct {
 	Pads []Pad `json:"pads"`
+	// Undone lists the ids of this provider's pads whose last registration or removal the pool has undone.
+	Undone []string `json:"undone,omitempty"`
 }
 
 // Outranking counts what the plans of the provider By have outranked of the provider Of.

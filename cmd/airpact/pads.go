@@ -80,7 +80,12 @@ func padsListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return o.show(list, nil, func() { o.padTable(list.Pads...) })
+		return o.show(list, nil, func() {
+			o.padTable(list.Pads...)
+			for _, id := range list.Undone {
+				o.sayf("The pool has undone your provider's last change of pad %s. Add or remove it again.", id)
+			}
+		})
 	})
 }
 

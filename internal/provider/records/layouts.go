@@ -86,7 +86,7 @@ package records
 // the flights that it chose or its answer, and the try that has it. For an hour they hold a standard intent that
 // its provider cancels. Until an hour after its flight's end, one holds a custodian's majority declaration. For the
 // retention period they hold the id of each closed flight whose record was lost, which the index keeps for a
-// provider's last 65,536.
+// provider's last 65,536. From pool version 7, one holds the last majority answer about a pad, and does not expire.
 //
 // Book snapshot. It names Pebble's tables, in Pebble's format FormatValueSeparation. Its body is a checked stream
 // of JSON: the roster, the list of tables, Pebble's other files under manifest, and a Pebble batch, undo, that

@@ -1,6 +1,6 @@
 package undone
 
-// This file makes sure that an authority or a provider learns when the pool undoes a restriction, a raw reservation, an import or terms.
+// This file makes sure that an authority or a provider learns when the pool undoes a restriction, a raw reservation, an import, terms or a pad.
 //
 // An authority is told `majority` of a restriction, and a fork then undoes it. The sky is open, and the restriction
 // reads like one that never was. So the book notes each such answer before it is given. Once a fresh index lacks what
@@ -27,17 +27,22 @@ const answeredPrefix = "answered/"
 var ErrEntryUndone = fail.New(http.StatusNotFound, "undone",
 	"the pool has undone this, since only a bare majority held it, and its sky is open; put it again if it is still needed")
 
-// Subject is what a raw write is about: an entry, an authority's set of geozones, or the terms of the provider's region.
+// Subject is what a raw write is about: an entry, an authority's set of geozones, the terms of the provider's region, or one of its pads.
 type Subject struct {
 	Entry     index.ID `json:"entry,omitzero"`
 	Authority string   `json:"authority,omitzero"`
 	Set       string   `json:"set,omitzero"`
 	Terms     bool     `json:"terms,omitzero"`
+	// Pad is a pointer because any id will do for a pad, even zero.
+	Pad *index.ID `json:"pad,omitzero"`
 }
 
 func (s Subject) noteName() string {
 	if s.Terms {
 		return answeredPrefix + "terms"
+	}
+	if s.Pad != nil {
+		return answeredPadPrefix + s.Pad.String()
 	}
 	if s.Set != "" {
 		return answeredPrefix + index.ImportedID(s.Authority, s.Set).String() + "/set"
@@ -48,9 +53,9 @@ func (s Subject) noteName() string {
 // RawAnswer is what a raw write's owner is told.
 type RawAnswer struct {
 	Subject
-	// Place is the entry's cursor, or the set's edition. Terms have none.
+	// Place is the entry's cursor, the set's edition, or the Seq at which a pad was seen. Terms have none.
 	Place uint64 `json:"place"`
-	// Token and Expires are those of a live entry, and zero for one that was removed.
+	// Token and Expires are those of a live entry, and zero for one that was removed. A pad's Token is all that it says.
 	Token   string `json:"token,omitzero"`
 	Expires int64  `json:"expires,omitzero"`
 	// ZoneOf is the set of an entry that was imported.
@@ -91,7 +96,7 @@ func (r RawAnswers) Tell(ctx context.Context, answer RawAnswer, certified bool) 
 		return nil
 	}
 	wait := attempts.DutyTimeout
-	removes := answer.Entry != index.ID{} && answer.Token == ""
+	removes := answer.Token == "" && (answer.Entry != index.ID{} || answer.Pad != nil)
 	if removes { // It can do without the book, since to undo it only holds more sky.
 		wait = book.OptionalWait
 	}
@@ -155,6 +160,9 @@ func (r RawAnswers) shows(answer RawAnswer) bool {
 	if answer.Terms {
 		return slices.Equal(x.Terms(r.h.k.id), answer.Closures)
 	}
+	if answer.Pad != nil {
+		return r.h.k.padAnswer(*answer.Pad).Token == answer.Token
+	}
 	if answer.Set != "" {
 		return x.SetEdition(answer.Authority, answer.Set).Since == answer.Place
 	}
@@ -181,7 +189,7 @@ func (r RawAnswers) stands(note answerNote) bool {
 // hasMovedOn is for a node that has forgotten the log's hash at an answer. It reports whether something later explains why that does not show.
 func (r RawAnswers) hasMovedOn(answer answerNote) bool {
 	k := r.h.k
-	if answer.Terms { // Later terms that were answered would have replaced the note.
+	if answer.Terms || answer.Pad != nil { // A later answer would have replaced the note.
 		return false
 	}
 	if answer.Set != "" {
@@ -213,8 +221,8 @@ func decodeAnswer(value []byte) (answerNote, error) {
 
 // records returns those that save a note at a time of the pool.
 func (note answerNote) records(now int64) []book.Put {
-	value, _ := json.Marshal(note) // It cannot fail.
-	if note.Terms {                // Terms never expire, so nor does their one note.
+	value, _ := json.Marshal(note)     // It cannot fail.
+	if note.Terms || note.Pad != nil { // These never expire, so nor do their notes.
 		return []book.Put{{Key: records.NoteKey(note.noteName()), Value: value}}
 	}
 	return records.Note(note.noteName(), value, now)
@@ -262,8 +270,8 @@ func (k *Keeper) RawReviewer() attempts.Step {
 		case failure != nil:
 			return false, failure
 		case undone && !note.Undone:
-			k.logger.Warn("the pool has undone a restriction, a raw reservation, an import or terms",
-				"reservation", note.Entry, "authority", note.Authority, "set", note.Set, "terms", note.Terms)
+			k.logger.Warn("the pool has undone a restriction, a raw reservation, an import, terms or a pad",
+				"reservation", note.Entry, "authority", note.Authority, "set", note.Set, "terms", note.Terms, "pad", note.Pad)
 			note.Undone = true
 			err = r.put(ctx, note)
 		case !undone && certified && note.Basis.Seq() <= seen:

@@ -79,7 +79,7 @@ func (s *Server) putPad(ctx context.Context, c *Call, id index.ID) (err error) {
 	if err != nil {
 		return err
 	}
-	certified, err := lineage.AllCertified()
+	certified, err := lineage.RawAnswers().TellPad(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,11 @@ func (s *Server) putPad(ctx context.Context, c *Call, id index.ID) (err error) {
 }
 
 func (s *Server) deletePad(ctx context.Context, c *Call, id index.ID) error {
+	lineage := s.provider.Undone.Lineage()
 	if err := s.registrar().Remove(ctx, c.Caller, id); err != nil {
+		return err
+	}
+	if _, err := lineage.RawAnswers().TellPad(ctx, id); err != nil {
 		return err
 	}
 	return c.JSON(http.StatusOK, struct{}{})
@@ -99,7 +103,12 @@ func (s *Server) listPads(ctx context.Context, c *Call) error {
 	if err := c.Costly(); err != nil {
 		return err
 	}
-	return c.answer(s.registrar().List(ctx))
+	lineage := s.provider.Undone.Lineage()
+	list, err := s.registrar().List(ctx)
+	if err == nil {
+		list.Undone, err = lineage.RawAnswers().UndonePads(ctx)
+	}
+	return c.answer(list, err)
 }
 
 func (s *Server) listOutrankings(ctx context.Context, c *Call) error {
