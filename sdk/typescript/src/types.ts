@@ -389,6 +389,8 @@ export interface components {
         /** PadList */
         PadList: {
             pads: components["schemas"]["Pad"][];
+            /** @description This provider's pads whose last registration or removal the pool has undone. Write each again. */
+            undone?: string[];
         };
         /**
          * PadRequest

@@ -733,6 +733,10 @@ class Pad(BaseModel):
 
 class PadList(BaseModel):
     pads: list[Pad]
+    undone: list[str] | None = None
+    """This provider's pads whose last registration or removal the pool has undone. Write each
+    again.
+    """
 
 
 class PadRequest(BaseModel):
