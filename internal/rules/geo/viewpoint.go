@@ -30,6 +30,11 @@ func NewViewpoint(of Box, reachM int64) Viewpoint {
 // Sees reports whether any of a box is in reach.
 func (v *Viewpoint) Sees(b Box) bool { return v.reach.Meets(b) }
 
+// Spread returns how far any position in a box can be from its middle, east or north, in metres. The box must be near the viewpoint.
+func (v *Viewpoint) Spread(b Box) int64 {
+	return 1 + max(int64(b.Width)*v.reachM/v.stepsEast, (int64(b.North)-int64(b.South))*v.reachM/v.stepsNorth)/2
+}
+
 // Hides returns the part of a Turn that outline i hides, if it is marginM wider all round. It errs on the high
 // side, but an outline that lies to one side hides no more than half. The outline must not hold the viewpoint.
 func (v *Viewpoint) Hides(p *Plan, i int, marginM int64, m *Meter) int64 {

@@ -81,7 +81,7 @@ func (r *rules) padsNear(party string, p *geo.Plan) nearPads {
 		return nearPads{}
 	}
 	closed := func(pad *Pad) bool { return pad.isClosedTo(party) }
-	return nearPads{r.pads.entered(p, geo.Always, closed, func(*Pad, int) bool { return false }) != nil, r.pads.lingeredBy(party, p)}
+	return nearPads{r.pads.entered(p, geo.Always, closed, func(*Pad, int) bool { return false }) != nil, r.lingeredBy(party, p)}
 }
 
 // knownPads is how one plan stands to one register.
@@ -89,12 +89,13 @@ type knownPads struct {
 	nearPads
 	plan     *geo.Plan
 	register *padRegister
+	together bool
 }
 
 // padsNear is the same at every delay. So it is worked out ahead, and stays out of the ordered step when a window moves the plan.
 func (v *survey) padsNear(r *rules, party string) nearPads {
-	if v.pads.plan != v.asked || v.pads.register != r.pads {
-		v.pads = knownPads{r.padsNear(party, v.asked), v.asked, r.pads}
+	if v.pads.plan != v.asked || v.pads.register != r.pads || v.pads.together != r.judgesPadsTogether() {
+		v.pads = knownPads{r.padsNear(party, v.asked), v.asked, r.pads, r.judgesPadsTogether()}
 	}
 	return v.pads.nearPads
 }

@@ -32,29 +32,37 @@ const (
 	waysWork, lingeringWork = 2_000_000, 150
 )
 
-// ways are those of one pad.
+// ways are those of one pad, or of a site with several: see registered_pads_groups.go.
 type ways struct {
+	// pad is nil for a site.
 	pad *Pad
 	geo.Viewpoint
+	// site holds the pads, which are within spreadM of the viewpoint each way. Their floors are from lowestM to highestM.
+	site              geo.Box
+	spreadM           int64
+	lowestM, highestM float64
 }
 
-func waysOf(pad *Pad) ways { return ways{pad, geo.NewViewpoint(pad.Space.Box(0), waysReachM)} }
+func waysOf(pad *Pad) ways {
+	box := pad.Space.Box(0)
+	floorM, _ := pad.Space.Altitudes(0)
+	return ways{pad: pad, Viewpoint: geo.NewViewpoint(box, waysReachM), site: box, lowestM: floorM, highestM: floorM}
+}
 
 // share returns how much of allWays volume i of a plan blocks.
 func (w *ways) share(p *geo.Plan, i int, m *geo.Meter) int64 {
 	if !m.Spend(pairWork) || !w.Sees(p.Box(i)) {
 		return 0
 	}
-	groundM, _ := w.pad.Space.Altitudes(0)
 	floorM, ceilingM := p.Altitudes(i)
-	low, high := max(0, int64(floorM-groundM)-wayMarginHeightM), min(waysHeightM, int64(ceilingM-groundM)+wayMarginHeightM)
+	low, high := max(0, int64(floorM-w.highestM)-wayMarginHeightM), min(waysHeightM, int64(ceilingM-w.lowestM)+wayMarginHeightM)
 	switch {
 	case low >= high:
 		return 0
-	case p.Box(i).Meets(w.pad.Space.Box(0)) && m.OutlinesOverlap(p, i, w.pad.Space, 0):
+	case p.Box(i).Meets(w.site) && (w.pad == nil || m.OutlinesOverlap(p, i, w.pad.Space, 0)):
 		return geo.Turn * (waysHeightM - low)
 	}
-	return w.Hides(p, i, wayMarginM, m) * (high - low)
+	return w.Hides(p, i, wayMarginM+w.spreadM, m) * (high - low)
 }
 
 // lingersIn judges a plan without the volumes that are excused. It is true too once m is over.
@@ -74,17 +82,16 @@ func (w *ways) lingersIn(p *geo.Plan, excused func(i int) bool, m *geo.Meter) bo
 }
 
 // lingeredBy returns the pads of party's rivals by which its plan lingers, and any nearby that are too much work to judge.
-func (g *padRegister) lingeredBy(party string, p *geo.Plan) (pads []*Pad) {
-	m := geo.NewMeter(4*freeWork(p) + 2*p.RareWork())
-	g.find(p.BoxAround(0, p.Len()).Grown(waysReachM), nil, func(pad *Pad) bool {
-		if !pad.isClosedTo(party) {
-			return false
-		}
+func (r *rules) lingeredBy(party string, p *geo.Plan) (pads []*Pad) {
+	m, near := geo.NewMeter(4*freeWork(p)+2*p.RareWork()), r.pads.closedWithinReach(party, p)
+	if r.judgesPadsTogether() {
+		near = mayLingerBy(near, p)
+	}
+	for _, pad := range near {
 		if w := waysOf(pad); w.lingersIn(p, noVolume, m) {
 			pads = append(pads, pad)
 		}
-		return false
-	})
+	}
 	return pads
 }
 
@@ -149,7 +156,13 @@ func (f *filing) hemmedPads(s *state, old *Entry) (hemmed []*Pad) {
 	if s.goesByFooting() {
 		inAir = inAir && old.InAir(s.shownPresent.Load())
 	}
-	for _, pad := range f.near.lingersBy {
+	pads := f.near.lingersBy
+	if s.rules.Load().judgesPadsTogether() && !isFull {
+		bySite := geo.NewMeter(waysWork)
+		pads = mayHemIn(pads, append(slices.Clip(others), plan), now, bySite)
+		f.waysWork += min(bySite.Spent(), waysWork)
+	}
+	for _, pad := range pads {
 		w := waysOf(pad)
 		inSight, all := w.inSight(others, box, m)
 		if !isFull && !m.Over() && !all.Grown(wayMarginM).Meets(pad.Space.Box(0)) {
