@@ -8,6 +8,6 @@
 
 **Fix.** From pool version 7 the pads are first judged as one, which is as large as their site. A volume hides no less from there, so a plan that passes has passed for all. Otherwise the site is judged in quarters. We rejected judging one pad in each 200 m, since a tight ring round any other would pass.
 
-**Cost.** A plan that does hem in a pad can take twice the work. Work can still run out for a long plan that threads between hundreds of scattered pads, and that still refuses it.
+**Cost.** A plan that does hem in a pad can take twice the work. Work can still run out, and still refuses the plan. A taller and wider survey of 1,200 volumes fails the bound of each quarter too: see `TestKnownIssueManyPadsRefuseASurveyThatKeepsClearOfThem`.
 
 **Test.** `TestTheNumberOfPadsOnASiteRefusesNoNeighbour` and `TestAVolumeBlocksNoLessOfASiteThanOfItsPads`.

@@ -25,3 +25,13 @@ func TestKnownIssueAReportFromAnEarlierPlaceFreesWhatASlowerClockReported(t *tes
 	p.tell(f, 1000, Report{Source: 1, Time: t0 + 40*second})
 	known.Issue(t, p.refusesAt(1800, 1000), "a rival is cleared onto a drone a second after its true report")
 }
+
+func TestKnownIssueADroneThatSaysGroundOnceGetsAHazard(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	p.tell(f, 1000, Report{})
+	p.tick(second)
+	p.tell(f, 1000, Report{OnGround: true})
+	p.tick(2 * minute)
+	known.Issue(t, len(p.Hazards(f.ID)) == 0, "a drone that has landed and been switched off has a hazard")
+}
