@@ -43,4 +43,4 @@ A descent with no stated rate is no slower than 1.5 m/s. A drone in the air wait
 
 ## The property
 
-`detour.TestADroneStaysInsideWhatItWasGranted` draws a hillside, a line over it with any datum and any way of stating its ends, and an aircraft. A pilot that shares no code with the product flies the line, its detour, the files that come back of both, and a detour of the returned mission. It knows the true ground, and has ArduCopter's and PX4's faults. It fails at once on 34ed3f93, and it found [four more holes](bugs/what-the-flown-property-found.md) in the code that had just passed every reproduction. It then passed 10,000 seeds, with about 27,000 flights. Aeroplanes and VTOLs are flown by `route.TestVolumesContainWhatEachAutopilotFlies`, over level ground only.
+`detour.TestADroneStaysInsideWhatItWasGranted` draws a hillside, a line over it with any datum and any way of stating its ends, and an aircraft. A pilot that shares no code with the product flies the line, its detour, the files that come back of both, a detour of the returned mission, and an exit and a landing from each. It knows the true ground, and has ArduCopter's and PX4's faults. It fails at once on 34ed3f93, and it found [four more holes](bugs/what-the-flown-property-found.md) in the code that had just passed every reproduction. It then passed 10,000 seeds, with about 55,000 flights. It passes over a landing that says it has too little time for its descent. Aeroplanes and VTOLs are flown by `route.TestVolumesContainWhatEachAutopilotFlies`, over level ground only.

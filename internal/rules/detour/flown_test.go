@@ -1,7 +1,8 @@
 package detour_test
 
 // This file draws routes, ground, heights and aircraft, and demands that a drone stays inside what it was granted: on the route, on
-// a detour of it, and on the files that come back of either. The product may refuse a route or a file, but must serve most.
+// a detour of it, on the files that come back of either, and on a way out of any of those.
+// The product may refuse a route or a file, but must serve most.
 
 import (
 	"encoding/json"
@@ -9,12 +10,15 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/rules/detour"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route"
 )
@@ -138,6 +142,7 @@ func (o *outing) fly(what string, r *client.Route, plan *geo.Plan) (asPlan *clie
 	if d := o.drone; r.Waypoints != nil && r.Autopilot == "" {
 		d.flyLine(r, o.means)
 		o.requireInside(what, &d, plan, r)
+		o.leave(what, &d, r, plan)
 	}
 	g, err := route.Grant(o.t.Context(), (*route.Request)(r), plan, 0, nil)
 	require.NoError(o.t, err, "seed %d", o.seed)
@@ -158,11 +163,39 @@ func (o *outing) fly(what string, r *client.Route, plan *geo.Plan) (asPlan *clie
 				d.pace = 1 // The file may have used up the margins.
 				d.flyMission(items, isPX4, 5)
 				o.requireInside(fmt.Sprintf("the %s of %s", format, what), &d, plan, (*client.Route)(back))
+				if format == client.FormatPlan {
+					o.leave("a mission", &d, r, plan)
+				}
 			}
 		}
 		asPlan = (*client.Route)(back)
 	}
 	return asPlan
+}
+
+// leave closes the sky round a drone on its first leg, and flies the best exit and the best landing that it is offered.
+func (o *outing) leave(what string, flew *drone, r *client.Route, plan *geo.Plan) {
+	start := flew.seen[0]
+	caught := flew.seen[slices.IndexFunc(flew.seen, func(s sighting) bool { return start.metresTo(s.place) > 300 })]
+	at, now := geo.LngLat{Lng: caught.place[0], Lat: caught.place[1]}, r.Depart.Add(time.Duration(caught.seconds*float64(time.Second)))
+	closure, err := geo.NewPlan([]geo.Volume{{Center: at, RadiusM: 200, FloorM: -1000, CeilingM: 3000, Start: after(0), End: after(2 * time.Hour)}})
+	require.NoError(o.t, err)
+	seen := map[string]bool{}
+	for way := range (&detour.Caught{At: at, AltitudeM: caught.place[2], Now: now, Plan: plan, Route: r, Closures: []*geo.Plan{closure}}).WaysOut(geo.NewMeter(1 << 40)) {
+		if seen[way.Kind] || slices.Contains(way.Breaks, client.BreaksDescent) {
+			continue
+		}
+		d := *flew
+		seen[way.Kind], d.now, d.seen, d.speed = true, caught, nil, way.SpeedMS
+		for _, w := range way.Waypoints[1:] {
+			d.flyTo(place(w))
+			require.Greater(o.t, w[2], d.ground.under(place(w)), "seed %d", o.seed)
+		}
+		if d.wait(way.HoverS); way.Kind == client.WayLanding {
+			d.comeDown(10)
+		}
+		o.requireInside(fmt.Sprintf("the %s from %s", way.Kind, what), &d, way.Plan, r)
+	}
 }
 
 // goRound flies a detour of a route, round a closure on its first leg.
@@ -193,7 +226,10 @@ func TestADroneStaysInsideWhatItWasGranted(t *testing.T) {
 		}
 	}
 	t.Log(flown)
-	for _, what := range []string{"a line", "a line's detour", "the plan of a line", "the waypoints of a line's detour", "the plan of a mission's detour"} {
+	for _, what := range []string{
+		"a line", "a line's detour", "the plan of a line", "the waypoints of a line's detour", "the plan of a mission's detour",
+		"the exit from a line", "the landing from a line's detour", "the exit from a mission",
+	} {
 		require.Greater(t, flown[what], outings/8, what)
 	}
 	require.Positive(t, flown["a line in the air"])
