@@ -7,7 +7,6 @@ package index
 // newer word of the drone. Only the F3548 registry makes these commands, and they are never encoded.
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -33,8 +32,6 @@ type StandIn struct {
 	// Intent, unless it is zero, is the entry whose cleared volumes need no hazard.
 	Intent ID
 	Plan   *geo.Plan
-	// OneDrone says that the key is for a single drone, whose later volumes may take the room of earlier ones.
-	OneDrone bool
 }
 
 func (*StandIn) fields(k *codec) { k.fail(errEncoding) }
@@ -63,8 +60,8 @@ func (c *StandIn) prepare(s *state, party string) step {
 			if holdsAll(old.Plan, next, s.clock.Now) { // A new token would disturb the neighbours.
 				return &Verdict{Outcome: Repeated, Entry: old}
 			}
-			earlier, fits := c.keep(s, &room, old.Plan, next)
-			if !fits {
+			earlier := room.take(old.Plan, s.clock.Now, 0, holder(next, newShape(old.Plan), s.clock.Now))
+			if room.full && !mayPushOut(s, old.Plan, next, earlier) {
 				return because(Invalid, "volumes: the hazard is full, and these are no later than those that it holds")
 			}
 			if next, err = geo.NewPlan(append(volumes, earlier...)); err != nil {
@@ -78,42 +75,28 @@ func (c *StandIn) prepare(s *state, party string) step {
 	}
 }
 
-// keep returns the volumes of a stand-in that stay beside the next ones, and whether all that must stay have room.
+// mayPushOut reports whether a write may make a full stand-in's earliest arrivals give way. kept are those that would stay.
 //
-// All these writes name one OVN, and one that was held up can land last. So only a volume's times show that it is the older.
-func (c *StandIn) keep(s *state, room *standInRoom, old, next *geo.Plan) (kept []geo.Volume, fits bool) {
-	now := s.clock.Now
-	needless := holder(next, newShape(old), now)
-	if s.version() < 7 { // The last to arrive stay. Delete this once the oldest live version is 7.
-		return room.take(old, now, 0, needless), true
+// All these writes name one OVN, and one that was held up can land last. So unless its times show that it is the latest,
+// it must leave half of the room to the writes that came just before it. Delete the version once the oldest live one is 7.
+func mayPushOut(s *state, old, next *geo.Plan, kept []geo.Volume) bool {
+	if s.version() < 7 || lastStart(next) > lastStart(old) {
+		return true
 	}
-	nextStart, _ := next.Span()
-	var spare []int
-	kept = room.take(old, now, 0, func(i int) bool {
-		start, end := old.Times(i)
-		switch {
-		case needless(i):
-			return true
-		case end-overstayLife <= now, c.OneDrone && start < nextStart:
-			spare = append(spare, i)
-			return true
-		}
-		return false
-	})
-	if room.full {
-		return nil, false
+	var left standInRoom
+	if plan, err := geo.NewPlan(kept); err == nil {
+		left.take(plan, s.clock.Now, 0, func(int) bool { return false })
 	}
-	slices.SortStableFunc(spare, func(i, j int) int {
-		iStart, _ := old.Times(i)
-		jStart, _ := old.Times(j)
-		return cmp.Compare(jStart, iStart)
-	})
-	for _, i := range spare {
-		if room.admits(old, i) {
-			kept = append(kept, old.Volume(i))
-		}
+	return 2*left.volumes >= standInVolumes || 2*left.vertices >= standInVertices || 2*left.km2 >= standInKm2
+}
+
+func lastStart(p *geo.Plan) int64 {
+	last := int64(geo.Always)
+	for i := range p.Len() {
+		start, _ := p.Times(i)
+		last = max(last, start)
 	}
-	return kept, true
+	return last
 }
 
 func holdsAll(old, next *geo.Plan, after int64) bool {
@@ -139,21 +122,15 @@ func (r *standInRoom) take(p *geo.Plan, now, extra int64, needless func(i int) b
 		if _, end := p.Times(i); end <= now || needless(i) {
 			continue
 		}
-		if !r.admits(p, i) {
+		v := p.Volume(i)
+		r.volumes, r.vertices, r.km2 = r.volumes+1, r.vertices+len(v.Polygon), r.km2+p.AreaKm2(i)
+		if r.full = r.volumes > standInVolumes || r.vertices > standInVertices || r.km2 > standInKm2; r.full {
 			break
 		}
-		v := p.Volume(i)
 		v.End += extra
 		taken = append(taken, v)
 	}
 	return taken
-}
-
-// admits counts one more volume, and reports whether it fits. Once one has not, none does.
-func (r *standInRoom) admits(p *geo.Plan, i int) bool {
-	r.volumes, r.vertices, r.km2 = r.volumes+1, r.vertices+len(p.Volume(i).Polygon), r.km2+p.AreaKm2(i)
-	r.full = r.volumes > standInVolumes || r.vertices > standInVertices || r.km2 > standInKm2
-	return !r.full
 }
 
 // StrayedAt returns when a drone went off nominal: at a time, or with the first of its stand-ins if that was earlier.

@@ -207,35 +207,37 @@ func TestAnIntentsOwnStandInDoesNotRefuseItsReturn(t *testing.T) {
 	}
 }
 
-func TestAFullStandInGivesWayOnlyToLaterVolumesOfItsDrone(t *testing.T) {
-	r, uss, f := failedOver(t, versions.Newest)
-	r.setClock(time.Now())
-	write := func(status int, eastM, minute float64) { // Each write takes 100 of the 256 volumes.
-		var volumes []geo.Volume
-		for i := range 100 {
-			volumes = append(volumes, r.geo(spot{eastM: eastM, floorM: 30 * float64(i), minute: minute}))
-		}
-		uss.call(status, http.MethodPut, f.next, r.intentIn("Nonconforming", volumes...))
+// writeStack sends a write of so many volumes, one above another.
+func (r *rig) writeStack(uss client, f filed, status, count int, at spot) {
+	var volumes []geo.Volume
+	for i := range count {
+		at.floorM = 30 * float64(i)
+		volumes = append(volumes, r.geo(at))
 	}
-	isWhollyClosed := func(eastM float64) bool {
-		return r.isClosed(spot{eastM: eastM, minute: 5}) && r.isClosed(spot{eastM: eastM, floorM: 30 * 99, minute: 5})
-	}
-	write(504, 600, 0.5)
-	write(504, 900, 0.25)
-	write(503, 300, 0) // It was held up.
-	require.True(t, isWhollyClosed(600) && isWhollyClosed(900))
-	write(504, 1200, 0.75)
-	require.True(t, isWhollyClosed(600) && isWhollyClosed(1200), "the earliest gives way, and not the first to arrive")
+	uss.call(status, http.MethodPut, f.next, r.intentIn("Nonconforming", volumes...))
 }
 
-func TestOneFoundDroneNeverPushesAnotherOutOfTheirStandIn(t *testing.T) {
-	r, uss, _ := failedOver(t, versions.Newest)
-	for i := range 16 { // Each is 7 km², and none was ever cleared.
-		v, status := r.geo(spot{eastM: 20_000 + 4000*float64(i), minute: float64(i) / 60}), 504
-		if v.RadiusM = 1500; i >= 14 {
-			status = 503
-		}
-		uss.refused(status, r.intentIn("Contingent", v))
+func (r *rig) isStackClosed(count int, eastM float64) bool {
+	return r.isClosed(spot{eastM: eastM, minute: 5}) && r.isClosed(spot{eastM: eastM, floorM: 30 * float64(count-1), minute: 5})
+}
+
+func TestALargeWriteThatMayHaveBeenHeldUpPushesNothingOutOfAStandIn(t *testing.T) {
+	r, uss, f := failedOver(t, versions.Newest)
+	r.setClock(time.Now())
+	r.writeStack(uss, f, 504, 150, spot{eastM: 600, minute: 0.5})
+	r.writeStack(uss, f, 503, 150, spot{eastM: 300})
+	r.writeStack(uss, f, 503, 150, spot{eastM: 300, minute: 0.5})
+	require.True(t, r.isStackClosed(150, 600))
+	r.writeStack(uss, f, 504, 150, spot{eastM: 900, minute: 0.75})
+	require.True(t, r.isStackClosed(150, 900), "it starts later than all that is held")
+}
+
+func TestAStandInFollowsAStrayWhoseWritesAllHaveTheSameTimes(t *testing.T) {
+	r, uss, f := failedOver(t, versions.Newest)
+	r.setClock(time.Now())
+	for n := range 6 {
+		r.writeStack(uss, f, 504, 100, spot{eastM: 300 + 250*float64(n)})
+		require.True(t, r.isStackClosed(100, 300+250*float64(n)))
+		require.True(t, r.isStackClosed(100, 300+250*float64(max(0, n-1))), "the write before may be the newer")
 	}
-	require.True(t, r.isClosed(spot{eastM: 20_000}))
 }

@@ -74,7 +74,7 @@ func (c *command) standIn(provider string) step {
 		case old.IsConstraint() || old.Owner != provider || old.Manager != c.Manager:
 			return refuse(Forbidden, "this id has another manager")
 		case old.State.Flying() && !old.Unactivated:
-			hold.Key, hold.OneDrone = intentsKey(provider, c.Manager, c.id), true
+			hold.Key = intentsKey(provider, c.Manager, c.id)
 			old = astraySince(old, x.StandIns(hold.Key))
 		}
 		if refusal := f.tether(old); refusal != nil {
