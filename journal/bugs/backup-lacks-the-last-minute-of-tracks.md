@@ -11,3 +11,5 @@
 **Cost.** For each 1,000 drones in the air, a shipping node spends 2 ms and sends 93 kB more every 3 s (`BenchmarkHeld`). That is 0.25 Mbit/s, or 2.7 GB in a day's objects. A report that a rival has taken and not yet passed on is in no backup, and stays with that rival until the book has it.
 
 **Test.** `TestARestoreBringsTheTrackBackAndSaysWhatIsLost`.
+
+**What the fix broke in a rig.** The shipper's tests compare two backups once the book is still. A backup now also says how long its node has listened for reports, which never stops growing, so one test waited for ever and another counted that record as a step. The rig now leaves it out of the comparison, as it does the reach.

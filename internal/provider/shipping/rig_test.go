@@ -257,7 +257,8 @@ func (w *world) records(file []byte) map[string]string {
 		if key == "z5" || key == "z6z5" {
 			value = regexp.MustCompile(`"(seq|reach)":\d+`).ReplaceAll(value, nil)
 		}
-		if !strings.HasPrefix(key, "e1backup") {
+		// Like the reach, the time through which a node has listened for reports grows while the book is still.
+		if !strings.HasPrefix(key, "e1backup") && !strings.HasPrefix(key, "z2k1w") {
 			records[key] = string(value)
 		}
 		return nil
