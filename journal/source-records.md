@@ -29,6 +29,8 @@ So the rule has two exceptions, in which one device explains both reports. The s
 
 `TestADroneKeepsItsSkyWhateverHappensToItsFlight` flies one drone with up to three sources, whose reports come late, twice and in any order. It stops, strays and outlasts its plan, while the flight is changed, shifted, cancelled, revoked and restored from snapshots. Each source's latest report from the air must refuse a rival, a punctual drone must get no alarm, and a shift must move no drone that is up.
 
+A tester then rolled a pool through the gate under a drone. The gate makes no records, so a source that had been heard before it passed for a stranger. A flight now takes its first records from its places and its landing (`TestASourceThatWasHeardBeforeTheGateIsNoStranger`).
+
 ## Costs
 
 - A thief with a revoked pass can block up to eight places near the flight until the drone shows the new pass, or the flight is ended. Before, any logged report shut him out, and the drone with him.

@@ -122,7 +122,7 @@ func (t *try) foregone(c chosen, e *index.Entry, isUndone bool) *index.Verdict {
 }
 
 func (t *try) entersOthersPad(e *index.Entry) bool {
-	return t.index.HasPads() && t.usage.PadAgainst(t.caller, e.ID, e.Priority, e.Plan.Shift(t.ByUS)) != nil
+	return t.index.HasPads() && t.usage.PadAgainst(t.caller, e.ID, e.Priority, t.WindowUS, e.Plan.Shift(t.ByUS)) != nil
 }
 
 // carryOut gives each member its final verdict.

@@ -66,8 +66,8 @@ func (m *Meter) CheckFiling(ctx context.Context, c access.Caller, id index.ID, p
 
 // RefusePlans refuses a filing that enters another group's pad, or whose operator is suspended.
 // Both depend on what the flight is and holds, so each attempt asks again.
-func (m *Meter) RefusePlans(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) error {
-	if err := m.refuseOthersPads(ctx, c, id, priority, plans); err != nil {
+func (m *Meter) RefusePlans(ctx context.Context, c access.Caller, id index.ID, priority int, window int64, plans []*geo.Plan) error {
+	if err := m.refuseOthersPads(ctx, c, id, priority, window, plans); err != nil {
 		return err
 	}
 	if err := m.RefuseSuspended(ctx, c, id); err != nil || !c.Suspended {
@@ -81,7 +81,7 @@ func (m *Meter) RefusePlans(ctx context.Context, c access.Caller, id index.ID, p
 
 // weighFiling returns what a filing counts for, or refuses it by what its operator holds already.
 func (m *Meter) weighFiling(ctx context.Context, c access.Caller, id index.ID, priority int, plans []*geo.Plan) (asked share, err error) {
-	if err := m.RefusePlans(ctx, c, id, priority, plans); err != nil || c.Limits == (client.Limits{}) {
+	if err := m.RefusePlans(ctx, c, id, priority, 0, plans); err != nil || c.Limits == (client.Limits{}) {
 		return asked, err
 	}
 	asked = share{flights: 1}

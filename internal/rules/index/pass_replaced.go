@@ -74,6 +74,7 @@ func (e *Entry) retirePass(v versions.Pool) {
 		if e.PassKey == (PassKey{}) {
 			return
 		}
+		e.adoptSources()
 		if len(e.sources) > 0 && !slices.ContainsFunc(e.sources, func(r sourceRecord) bool { return !r.hasPass }) {
 			e.replacedKeys, e.replacedBetween = [2]PassKey{}, nil
 		}

@@ -153,6 +153,19 @@ func (v *Verdict) closeBy(pads []*Pad) {
 	v.ClosedRegions = slices.Compact(v.ClosedRegions)
 }
 
+// OwnPadAgainstDelay is OwnPadAgainst for a plan that may be granted at a later time. No volume is then over, or held already.
+func (x *Index) OwnPadAgainstDelay(party string, isIn func(group int) bool, id ID, p *geo.Plan) *Pad {
+	s := x.state.Load()
+	if _, old := s.own(party, id); old.mayHaveLeft(s.version(), s.shownPresent.Load()) { // It is never delayed.
+		return x.OwnPadAgainst(party, isIn, id, p)
+	}
+	closed := func(pad *Pad) bool { return pad.isKeptFrom(party, isIn) }
+	if pads := s.rules.Load().pads.entered(p, geo.Always, closed, func(*Pad, int) bool { return false }); pads != nil {
+		return pads[0]
+	}
+	return nil
+}
+
 // OwnPadAgainst returns one of party's pads that keeps out an ordinary plan for an id, if its operator is in just
 // the groups that pass a test, or nil. It decides no verdict, since the index knows no operators.
 func (x *Index) OwnPadAgainst(party string, isIn func(group int) bool, id ID, p *geo.Plan) *Pad {

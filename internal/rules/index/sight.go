@@ -142,6 +142,9 @@ func misfit() *Verdict { return because(Invalid, "the place does not fit the pla
 // freeing returns a copy of a flight without the places that the report frees.
 func (c *Sight) freeing(s *state, old *Entry) *Entry {
 	e := *old
+	if keepsSourceRecords(s.version()) && len(e.sources) == 0 {
+		e.adoptSources()
+	}
 	if c.Dated <= latestDate(&s.clock) {
 		e.Places = e.Places.redated(&s.clock, min(c.Dated, s.clock.Present())-1)
 	}

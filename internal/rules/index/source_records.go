@@ -62,6 +62,20 @@ func (e *Entry) keepRecord(r sourceRecord) {
 	e.sources = all
 }
 
+// adoptSources gives a record to each source that was heard before there were any. It is for a flight or a trail that is about to need them.
+func (e *Entry) adoptSources() {
+	adopt := func(d Device) {
+		if r, isKnown := e.sources.of(d); !isKnown && d > anyDevice && len(e.sources) < maxSources {
+			r.landing = e.landingOf(d)
+			e.keepRecord(r)
+		}
+	}
+	adopt(e.landing.device)
+	for _, p := range e.Places {
+		adopt(p.device)
+	}
+}
+
 // edited returns a copy of the records, each changed by edit.
 func (rs sourceRecords) edited(edit func(*sourceRecord)) sourceRecords {
 	next := slices.Clone(rs)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -218,5 +219,23 @@ func TestARoughSignedReportTakesOnlyTheSkyThatItsPlanLacks(t *testing.T) {
 			p.must(Done, "c", c)
 			require.Equal(t, gated && isInside, !p.refusesEmergencyAt(xM+15, 50))
 		})
+	}
+}
+
+func TestASourceThatWasHeardBeforeTheGateIsNoStranger(t *testing.T) {
+	for _, said := range []Report{{Source: 2}, {Source: 2, Parked: true}} {
+		p := newPool(t, func(c *charter.Charter) { c.SetInForce(6) })
+		f := p.withPass(flight("f", pad(0, hour)))
+		p.tell(f, 1000, said)
+		gate := p.amendment(func(c *charter.Charter) { c.SetInForce(7) })
+		gate.Amendment.Sign("d", keyOf("d"))
+		p.must(Done, "a", gate)
+		p.replacePass(f, 1)
+		p.tick(10 * second)
+		c, _ := p.Judge(p.Get(f.ID), Report{Point: at(1000, 1000), Time: p.Present(), Source: 1, OnGround: true})
+		c.Proof = ProvePass(nthPass(1), f.ID, "c")
+		p.must(Done, "c", c)
+		require.True(t, p.tellRival(f, 0, 1800, 2))
+		require.False(t, p.tellRival(f, 0, 1800, 3))
 	}
 }

@@ -107,6 +107,10 @@ func TestAPadsGroupKeepsOutTheProvidersOtherOperators(t *testing.T) {
 	require.Equal(t, "pad_closed", failure(t, 403, errOf(h.File(ctx, "g", plan(pad(1))))).Code)
 	failure(t, 403, errOf(h.Check(ctx, plan(pad(1)))))
 	require.NoError(t, errOf(h.Change(ctx, "f", h.flight.Token, plan(pad(0), pad(5)))))
+	overdue := client.FlightRequest{Volumes: []client.Volume{pad(1), flyingNow(pad(60))}, DelayUpToS: 3600}
+	overdue.Volumes[0].Start, overdue.Volumes[0].End = time.Now().Add(-2*time.Minute), time.Now().Add(-time.Minute)
+	require.Equal(t, "pad_closed", failure(t, 403, errOf(h.File(ctx, "overdue", overdue))).Code, "a delay would bring its pad back")
+	failure(t, 403, errOf(h.Check(ctx, overdue)))
 	file(t, h.Client, "far", client.FlightRequest{Volumes: []client.Volume{flyingNow(pad(50))}})
 	require.NoError(t, errOf(h.Activate(ctx, "far")))
 	require.Equal(t, "pad_closed", failure(t, 403, errOf(h.Change(ctx, "far", "*", plan(pad(1))))).Code, "though it may be in the air")
