@@ -54,3 +54,11 @@ A node that lacks the logged report waits 0.3 s for it, and then says `way_out_u
 - An aeroplane or a VTOL cannot turn inside the room's 75 m: see [the bug](bugs/caught-aeroplane-cannot-turn.md).
 - A report from before the closure came was not logged. Until the next report, a node that missed it can offer from the one before.
 - Stated ground is taken to hold under an exit that leaves the route.
+
+## How it is tested
+
+`detour.TestADroneStaysInsideWhatItWasGranted` flies ways out with a model that shares no code with the product. A second draft of that part flew every offer to a line but those that say `descent`. Over 10,000 seeds that was 72,234 exits and 5,653 landings, and none left its volumes or met the ground. It was dropped as a duplicate.
+
+Two of the scripts that found these bugs filed an ArduCopter mission with no `speed_m_s`, which [now gets 400](bugs/arducopter-forgot-the-missions-speed.md). Their copies give the mission's own speed, and still fail on 34ed3f93.
+
+The fault run's drones were first given a route of one waypoint, which is refused. The run passed with no exit taken, so `TestChaos` now demands some.

@@ -26,7 +26,7 @@ func TestChaos(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, result.OK(), "%v", result)
 		require.Positive(t, min(result.Faults, result.Check.Refusals, result.Check.Reads, result.Check.Queries, result.Check.Events, result.ObstacleAnswers), "%v", result)
-		require.Positive(t, min(result.RevokedUses, result.LateWrites, result.SharedQueries, result.Detours, result.Missions, result.ShiftedQueues, result.Races), "%v", result)
+		require.Positive(t, min(result.RevokedUses, result.LateWrites, result.SharedQueries, result.Detours, result.Missions, result.Exits, result.ShiftedQueues, result.Races), "%v", result)
 		require.True(t, result.Tracks > 0 || !effort.Long(), "%v", result)
 	}
 }
