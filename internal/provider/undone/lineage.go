@@ -11,7 +11,6 @@ package undone
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
@@ -54,8 +53,7 @@ func (h Lineage) certifiedAt(ctx context.Context, call writes.Call, cursor uint6
 		admission.Of(ctx).StepAside()
 		defer admission.Of(ctx).Count(admission.Behind, time.Now())
 		if h.k.log.AwaitCertified(ctx, cursor) != nil {
-			return false, fail.New(http.StatusGatewayTimeout, "outcome_unknown",
-				"only a bare majority holds this so far; repeat the request to learn whether it has been certified")
+			return false, fail.Uncertified()
 		}
 		certified = true
 	}

@@ -15,6 +15,8 @@ type Call struct {
 	BeforeWrite func(context.Context) error
 	// Certified says that the write is to be answered only once it is certified.
 	Certified bool
+	// Unnoted says that nobody would tell the caller if a fork undid this write. Decide then returns only a certified verdict.
+	Unnoted bool
 }
 
 // Duty is the call of the node's own work, which is never late and repeats nothing.
@@ -22,7 +24,7 @@ var Duty = Call{Origin: attempts.Duty}
 
 // CallOf returns the call that a server has described in a request's context.
 func CallOf(ctx context.Context) Call {
-	return Call{attempts.OriginOf(ctx), logs.StepBeforeWrites(ctx), ctx.Value(demandKey{}) != nil}
+	return Call{attempts.OriginOf(ctx), logs.StepBeforeWrites(ctx), ctx.Value(demandKey{}) != nil, ctx.Value(unnotedKey{}) != nil}
 }
 
 type demandKey struct{}
@@ -30,6 +32,13 @@ type demandKey struct{}
 // DemandCertified returns the context of a request whose Call is Certified.
 func DemandCertified(ctx context.Context) context.Context {
 	return context.WithValue(ctx, demandKey{}, true)
+}
+
+type unnotedKey struct{}
+
+// WithoutNotes returns the context of a request whose Call is Unnoted.
+func WithoutNotes(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unnotedKey{}, true)
 }
 
 // AboutToWrite takes the step BeforeWrite, if there is one.

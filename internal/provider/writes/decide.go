@@ -50,7 +50,7 @@ func (w *Writer) Decide(ctx context.Context, call Call, commands Commands) (*ind
 		return nil, err
 	}
 	var command index.Command
-	first := w.Repeats.FirstTry(call)
+	first, undos := w.Repeats.FirstTry(call), w.proposer.Log.Undos()
 	v, proposed, err := attempts.Write[index.Verdict]{
 		Origin: call.Origin, Class: commands.Class, NeverShed: commands.NeverShed, Rare: commands.Rare,
 		Recall: func() *index.Verdict {
@@ -100,7 +100,22 @@ func (w *Writer) Decide(ctx context.Context, call Call, commands Commands) (*ind
 	if err != nil {
 		return nil, fail.Explain(err)
 	}
+	if call.Unnoted && !w.awaitCertified(ctx, undos) {
+		return nil, fail.Uncertified()
+	}
 	return w.Repeats.orEarlierChange(call, command, v)
+}
+
+// awaitCertified reports whether all that the index has applied becomes certified, with the log's count of undos unchanged.
+func (w *Writer) awaitCertified(ctx context.Context, undos int) bool {
+	if next := w.index.Cursor() + 1; !w.log.IsCertified(next) { // A verdict may move no cursor.
+		admission.Of(ctx).StepAside()
+		defer admission.Of(ctx).Count(admission.Behind, time.Now())
+		if w.log.AwaitCertified(ctx, next) != nil {
+			return false
+		}
+	}
+	return w.proposer.Log.Undos() == undos
 }
 
 // setAnswerBy dates a command that may let a drone into some sky. The index then allows for

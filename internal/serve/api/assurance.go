@@ -17,6 +17,27 @@ func appendAssurance(dst []byte, certified bool) []byte {
 	return appendName(append(dst, `,"assurance":`...), client.AssuranceOf(certified))
 }
 
+// OnFork says why a route may answer while only a bare majority holds what it has written to the index.
+type OnFork uint8
+
+// The reasons.
+const (
+	// Waits is for a route with no reason. Its verdicts are returned only once they are certified.
+	Waits OnFork = iota
+	// Noted is for a route that notes its answer with package undone, so that its caller learns if a fork undoes that.
+	Noted
+	// Redone is for a route whose commands change nothing, or are sent again by a node after a fork: new seals, and changes of the charter.
+	Redone
+)
+
+// noting makes a write wait to be certified, unless its route has a reason not to.
+func (c *Call) noting(ctx context.Context) context.Context {
+	if c.route.OnFork == Waits {
+		return writes.WithoutNotes(ctx)
+	}
+	return ctx
+}
+
 // withAssurance serves a write that may carry the parameter assurance.
 func withAssurance(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {

@@ -44,7 +44,7 @@ func (c *Call) handle(ctx context.Context) error {
 	if c.route.Access != Public && c.route.BookUse != IgnoresBook { // The others need no credential.
 		origin.AfterHold = c.admitAgain
 	}
-	ctx = attempts.WithOrigin(ctx, origin)
+	ctx = c.noting(attempts.WithOrigin(ctx, origin))
 	if c.isNamedByKey() {
 		c.tellApart(ctx)
 	} else if c.coversRequest(&origin) {
@@ -52,7 +52,7 @@ func (c *Call) handle(ctx context.Context) error {
 		c.tellApart(ctx)
 	}
 	if c.route.Lasting { // Its work outlives ctx.
-		c.Request = c.Request.WithContext(c.usingBook(attempts.WithOriginOf(c.Request.Context(), ctx)))
+		c.Request = c.Request.WithContext(c.usingBook(c.noting(attempts.WithOriginOf(c.Request.Context(), ctx))))
 	}
 	if origin.Stated {
 		c.stated = &statedWrite{ctx, key}

@@ -125,7 +125,7 @@ func New(config Config, to *api.Server) *Server {
 
 func (s *Server) handle(pattern string, r route) {
 	s.api.Handle(pattern, api.Route{
-		Access: api.Public, Class: r.class, Basisless: true, AnyQuery: true, Fail: s.fail,
+		Access: api.Public, Class: r.class, OnFork: api.Noted, Basisless: true, AnyQuery: true, Fail: s.fail,
 		Serve: func(ctx context.Context, c *api.Call) error {
 			if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
 				s.fail(c, err)
