@@ -10,6 +10,6 @@
 
 **Cost.** Nothing but a number in a healthy pool. Otherwise one write of the book for each take-off, and a local read for each logged report. If the book is down too, a logged report waits a second for it, and is then answered.
 
-**Not covered.** A report at a rival, or while the book is down, as before. Nor a second take-off, if the landing before it went only to the side that won.
+**Not covered.** A report at a rival, or while the book is down, as before. Nor a second take-off, if the landing before it went only to the side that won: `TestKnownIssueAForkHidesATakeOffAfterALandingOnItsOtherSide`. The side that lost saw no take-off there. To tell of it, each logged report would need a note, and the notes would have to be compared with landings that other clocks have dated.
 
 **Tests.** `TestAnUndoneTakeOffIsFlagged` and `TestAnUndoneTakeOffIsFlaggedAfterItsPlanHasEnded`.
