@@ -39,7 +39,7 @@ More routes get 400. A route that 34ed3f93 granted with a guessed 150 m keeps it
 
 ## What is still assumed
 
-A descent with no stated rate is no slower than 1.5 m/s. A drone in the air waits at most 15 minutes at a stop of unknown length. `lower_to_m` is believed, since it says how low the load goes. A file's home is believed if heights are measured from it, and it lies in the known ground or none is known.
+A descent with no stated rate is no slower than 1.5 m/s: to demand the rate would refuse nearly every route. A drone in the air waits at most 15 minutes at a stop of unknown length: nothing bounds that, and it must not be refused. These two and the glide of 3 km are known issues, with tests. `lower_to_m` is believed, since it says how low the load goes. A file's home is believed if heights are measured from it, and it lies in the known ground or none is known.
 
 ## The property
 
