@@ -5,8 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"unicode"
 )
+
+// isBearerText reports whether a header can carry a text. Any report's pass may become its request's bearer.
+func isBearerText(text string) bool {
+	return len(text) <= 1000 && !strings.ContainsFunc(text, func(r rune) bool { return r < '!' || r > '~' })
+}
 
 // PassReport is a position of any provider's flight, with that flight's pass.
 type PassReport struct {
@@ -23,8 +27,8 @@ func (c *Client) ReportPositionsWithPasses(ctx context.Context, reports []PassRe
 	all := encodeEach(len(signed), func(i int) ([]byte, error) {
 		r := &signed[i]
 		r.Pass = standIn(r.Pass, &r.Position)
-		if strings.ContainsFunc(r.Reservation+r.Pass, unicode.IsControl) { // It may be the request's bearer.
-			return nil, errors.New("pass: the reservation or its pass has a control character")
+		if !isBearerText(r.Reservation + r.Pass) {
+			return nil, errors.New("pass: the reservation or its pass is not plain text")
 		}
 		return encodeJSON(r)
 	})

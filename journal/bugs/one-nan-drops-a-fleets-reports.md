@@ -8,6 +8,8 @@
 
 **Fix.** Each report is signed and encoded by itself. One that cannot be gets a result of 400 from the client, with the reason, and the rest are sent.
 
+**The first fix was too narrow.** Independent testing dropped a bulk in Python with a position of `None`, a pass with a space or of 100 kB, and half of a surrogate pair. Each is now refused alone too. A hand-written body that is not valid JSON is still refused whole.
+
 **Not chosen.** Leaving a NaN out, as "not given", would have reported the hovering drone too. But a missing `accuracy_m` means an exact position, so the rule would have needed a list of the fields for which that is safe.
 
 **Cost.** The Go client checks each report's JSON once more as it joins them.

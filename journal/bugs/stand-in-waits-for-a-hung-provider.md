@@ -6,7 +6,9 @@
 
 **Cause.** The rival logged the stand-in only once the relay had failed, which takes up to 4 s if nothing refuses.
 
-**Fix.** The stand-in is logged beside the relay, once that has taken 300 ms and six of the charter's round trips. No gate is needed.
+**Fix, from pool version 7.** The stand-in is logged beside the relay, once that has taken 300 ms and six of the charter's round trips.
+
+**A wrong guess.** We first thought that this needed no gate. But before version 7 a stand-in [refuses its own intent's return](stand-in-refuses-its-own-intents-return.md), and independent testing showed that a pause of one second then did what had needed a dead provider. `f3548.TestASlowRelayLeavesNoStandInBeforeVersion7` shows that.
 
 **Not chosen.** Logging it at once would give every stray that is relayed through a sound pool a second hazard, and would double its notifications.
 

@@ -46,8 +46,9 @@ func (s *Server) relayWrite(ctx context.Context, c *call) error {
 	}
 	hold := sync.OnceValues(func() (*registry.Result, error) { return s.standIn(c, stray) })
 	late := time.AfterFunc(standInWait+standInRoundTrips*s.Registry.Index().Charter().RoundTrip(), func() { _, _ = hold() })
+	waits := s.Registry.PoolVersion() < 7 && late.Stop() // A needless stand-in would refuse its intent's return.
 	unanswered := s.relay.forward(ctx, c, body, to, s.Proposer)
-	if late.Stop() && unanswered == nil {
+	if (waits || late.Stop()) && unanswered == nil {
 		return nil
 	}
 	held, err := hold() // It reads the call, so it must end first.

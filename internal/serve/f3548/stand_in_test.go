@@ -241,3 +241,13 @@ func TestAStandInFollowsAStrayWhoseWritesAllHaveTheSameTimes(t *testing.T) {
 		require.True(t, r.isStackClosed(100, 300+250*float64(max(0, n-1))), "the write before may be the newer")
 	}
 }
+
+func TestASlowRelayLeavesNoStandInBeforeVersion7(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, uss, f := failedOver(t, 6)
+		r.cutAlpha(false)
+		r.slowDials(300 * time.Millisecond)
+		f = uss.write(200, f.next, r.intentIn("Nonconforming", r.geo(spot{eastM: 50})))
+		uss.write(200, f.next, r.intentIn("Activated", r.geo(spot{})))
+	})
+}

@@ -176,9 +176,15 @@ class Outcomes(unittest.TestCase):
             own[1].track_deg = float("nan")
             results = await client(answer).report_all(own)
             self.assertEqual([result.status for result in results], [200, 400, 410])
-            passes = [PassReport(reservation="r", flight_pass=p, altitude_m=200, **at) for p in ("A", "é", "AAAA")]
+            own[1].track_deg, own[1].flight = None, "\ud800"
+            results = await client(answer).report_all(own)
+            self.assertEqual([result.status for result in results], [200, 400, 410])
+            signing = "Aw" + "A" * 64
+            texts = ("A", "é", "AAAA ", "A" * 4000, signing, "AAAA")
+            passes = [PassReport(reservation="r", flight_pass=p, altitude_m=200, **at) for p in texts]
+            passes[4].point = [None, None]  # type: ignore[list-item]
             results = await client(answer).report_with_passes(passes)
-            self.assertEqual([result.status for result in results], [400, 400, 200])
+            self.assertEqual([result.status for result in results], [400, 400, 400, 400, 400, 200])
 
         simulate(call())
 

@@ -22,6 +22,7 @@ export function encode(body: unknown): string | undefined {
   return JSON.stringify(body, (name, value: unknown) => {
     // It would be sent as null, which means "not given".
     if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name}: ${value} is not a finite number`);
+    if (typeof value === "string" && /\p{Surrogate}/u.test(value)) throw new TypeError(`${name}: it has half of a character`);
     return value;
   });
 }

@@ -212,7 +212,7 @@ export class Client {
     const passes = new Map<string, string>();
     const sign = async (report: PassReport) => {
       const token = await standIn(report.pass, report);
-      if (!/^[ -~]*$/.test(report.reservation + token)) throw new TypeError("pass: the reservation or its pass is not plain text"); // It may be the bearer.
+      if (!/^[!-~]{0,1000}$/.test(report.reservation + token)) throw new TypeError("pass: the reservation or its pass is not plain text"); // It may be the bearer.
       passes.set(token, report.pass);
       return { ...report, pass: token };
     };

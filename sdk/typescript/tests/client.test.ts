@@ -211,9 +211,9 @@ await test("a report that cannot be sent costs the others nothing", async () => 
   const sky = new Client(threeNodes, "t", { fetch: send });
   const first = { flight: "f", reservation: "r", pass: "AAAA", point: [0, 0], altitude_m: 200, time: "2027-03-01T17:00:00Z" };
   const second = { ...first, altitude_m: 410 }, bad = { ...first, track_deg: NaN };
-  const own = sky.reportAll([first, bad, second]), withPasses = sky.reportPositionsWithPasses([bad, { ...first, pass: "torn\0" }, first, second]);
+  const own = sky.reportAll([first, bad, second, { ...first, flight: "\ud800" }]), withPasses = sky.reportPositionsWithPasses([bad, { ...first, pass: "torn\0" }, first, second]);
   await simulate(Promise.all([own, withPasses]));
-  assert.deepEqual((await own).map(({ status }) => status), [200, 400, 410]);
+  assert.deepEqual((await own).map(({ status }) => status), [200, 400, 410, 400]);
   assert.match((await own)[1]?.error?.message ?? "", /track_deg/);
   assert.deepEqual((await withPasses).map(({ status }) => status), [400, 400, 200, 410]);
 });

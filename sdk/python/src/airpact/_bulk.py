@@ -33,9 +33,9 @@ async def in_bulk(
     results: dict[int, ReportResult] = {}
     for i, report in enumerate(given):
         try:
-            json.dumps(prepared := prepare(report), allow_nan=False)
+            json.dumps(prepared := prepare(report), allow_nan=False, ensure_ascii=False).encode()
             reports[i] = prepared
-        except (ValueError, ArithmeticError) as error:
+        except (ValueError, ArithmeticError, TypeError, AttributeError, LookupError) as error:
             refused[i] = ReportResult(status=400, error=Problem(code="invalid", message=str(error)))
 
     async def send_once(numbers: Sequence[int]) -> list[int]:

@@ -276,7 +276,7 @@ class AsyncClient:
 
         def sign(report: PassReport) -> Any:
             token = stand_in(report.flight_pass, report)
-            if not re.fullmatch("[ -~]*", report.reservation + token):  # It may be the bearer.
+            if not re.fullmatch("[!-~]{0,1000}", report.reservation + token):  # It may be the bearer.
                 raise ValueError("pass: the reservation or its pass is not plain text")
             passes[token] = report.flight_pass
             return _wire(report) | {"pass": token}
