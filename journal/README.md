@@ -83,6 +83,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [elections-under-overload](elections-under-overload.md) | Why an overloaded pool kept changing its leader | In force |
 | [shares](shares.md) | The leader paces each provider by what its commands cost | In force |
 | [no-rival-grounds-a-provider](no-rival-grounds-a-provider.md) | Pads, limits on outranking, and emergencies | In force |
+| [which-side-stops](which-side-stops.md) | Which side of a split stops | In force |
+| [answers-and-forks](answers-and-forks.md) | Every answer is certified, or is noted, or waits | In force |
 
 ## The index
 
@@ -133,6 +135,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [sources-and-parked](sources-and-parked.md) | Only its own source frees a place, and a sender says when its drone is parked | In force |
 | [last-landing](last-landing.md) | How the bridge told a flight's last landing | Superseded: the bridge ends no flight |
 | [giving-back-doubles-memory](giving-back-doubles-memory.md) | What giving sky back costs in memory | Record |
+| [source-records](source-records.md) | One record for each source, and one function that applies a report | In force |
+| [up-or-down](up-or-down.md) | One answer to whether a drone is in the air, and what that excuses | In force |
 
 ## Routes and restrictions
 
@@ -153,6 +157,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [switching-editions](switching-editions.md) | An edition of geozones is staged, and switched to in one command | Partly superseded by [instalments](instalments.md) |
 | [instalments](instalments.md) | A large edition is decided at once, and written a part at a time | In force |
 | [naming-an-edition](naming-an-edition.md) | Whatever opens a set's sky names what it replaces | In force |
+| [ground-is-a-range](ground-is-a-range.md) | Routes no longer guess the ground | In force |
+| [a-way-out-is-the-granted-flight](a-way-out-is-the-granted-flight.md) | What a way out keeps of its flight | In force |
 
 ## A provider's book
 
@@ -173,6 +179,8 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [restore-fills-an-unused-book](restore-fills-an-unused-book.md) | A restore fills an unused book, all or nothing | In force |
 | [shipped-backups](shipped-backups.md) | Every node ships its own backup | In force |
 | [name-before-commit](name-before-commit.md) | A new flight's name is saved before its commit | In force |
+| [backup-age-from-the-store](backup-age-from-the-store.md) | A backup's age comes from the store | In force |
+| [s3-requests](s3-requests.md) | Each request to S3 is timed and repeated by itself | In force |
 
 ## Requests and overload
 
@@ -200,6 +208,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [sharing-the-log](sharing-the-log.md) | Each node holds writes back while the log has a backlog | In force |
 | [what-holds-a-contested-cell](what-holds-a-contested-cell.md) | Contested writes wait for the window, and lifting it only moves the wait | Record |
 | [paced-refusals](paced-refusals.md) | Keeping refusals and repeats from taking a full node's time | In force |
+| [bylaws](bylaws.md) | How stops, pads and limits hold for writes that are under way | In force |
 
 ## Events and history
 
@@ -220,6 +229,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [pages-in-parts](pages-in-parts.md) | A page is in order of place, and its body is written once | In force |
 | [settled-changes](settled-changes.md) | A change enters history once two providers have heard it | In force |
 | [news-beside-a-swarm](news-beside-a-swarm.md) | Telling news beside a swarm | In force |
+| [reports-kept-by-their-taker](reports-kept-by-their-taker.md) | How a report reaches its track through crashes and cuts | In force |
 
 ## The ASTM standards
 
