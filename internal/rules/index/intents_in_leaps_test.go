@@ -141,3 +141,13 @@ func TestAStraysNarrowerVolumeSaysWhereItIs(t *testing.T) {
 	require.True(t, s.refusesAt(2000, 2000))
 	require.False(t, s.refusesAt(2400, 2000))
 }
+
+func TestAStrayIsDatedByThePresentAlthoughFastClocksDatedItsActivation(t *testing.T) {
+	aroundGate7(t, func(t *testing.T, p pool, _ bool) {
+		activated := *p.activeIntent(0, hour)
+		activated.StateSince += 40 * second
+		c, s := flight("intent", pad(0, hour)), p.state.Load()
+		c.Kind, c.Source, c.Standard = Hazard, FromStandard, &Standard{State: Nonconforming}
+		require.Equal(t, p.Present(), newFiling(s, "a", c).entry(s, &activated).StateSince)
+	})
+}

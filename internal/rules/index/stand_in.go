@@ -91,7 +91,7 @@ func mayPushOut(s *state, old, next *geo.Plan, kept []geo.Volume) bool {
 }
 
 func lastStart(p *geo.Plan) int64 {
-	last := int64(geo.Always)
+	last := geo.Always
 	for i := range p.Len() {
 		start, _ := p.Times(i)
 		last = max(last, start)
