@@ -16,7 +16,7 @@ Two rounds of fixes each refused the cases that had been found ([the first](bugs
 | | 400, which names the ground | Chosen. It broke the README, six guides, three clients' examples, two of the load generator's routes, and about 20 tests, which shows how much rested on the guess |
 | A drawn descent | Ask for the ground, and then believe the drawing | This was the first proposal. It fails: with ground of 400 to 500 m, a foot at 500 m "may be on the ground", and the last 100 m hold nothing |
 | | Hold down to the lowest ground all the same | Chosen. A line that returns to its stated take-off is unchanged, so a hub's orders are |
-| A dip in mid-line | Believe it, since it has no `lands` to say | It is the same drawn descent, at a customer. It now holds the column too, if it may touch the ground. A dip that stays above the take-off's level is a hover |
+| A dip in mid-line | Believe it, since it has no `lands` to say | It is the same drawn descent, at a customer. It now holds the column too, if it may touch the ground. A dip that stays above both the take-off's level and the known ground is a hover |
 | A drone in the air, over unknown ground | Down to the lowest altitude that a volume may have, -12,000 m | The time of the descent follows its depth, and would be over two hours |
 | | Down to -500 m, which is beneath the Dead Sea's shore | Chosen. It is a bound, and no guess |
 | An aeroplane in the air that lands on unknown ground | The glide down to that bound | It is 18 km wide from a home at 400 m, and near the limit of 20 km, so the drone might get no plan. The glide stops at 3 km, which is what the old 150 m gave. **This is still a chosen figure** |
@@ -24,9 +24,9 @@ Two rounds of fixes each refused the cases that had been found ([the first](bugs
 | | A mission that measures no height from home takes off from anywhere in the known ground | Chosen. It also mends operators' own missions that follow the ground, whose home was a point |
 | The climb of an activated flight that changes its route | Never hold one, as before | The drone may still be on its pad |
 | | Always hold one | With unknown ground that makes all of a flying drone's new route 11 minutes longer |
-| | Hold it if the route starts in the plan's first volume, and that reaches lower | Chosen. It is added after the fingerprint is taken, since a repeat sees another plan |
+| | Hold it if the present plan reaches lower where the route starts | Chosen. It is added after the fingerprint is taken, since a repeat sees another plan |
 
-A take-off that is 3 to 30 m off the known ground may be a roof, or feet. It was believed. Now the ground's range is reserved with it.
+A take-off that is 3 to 30 m off the known ground may be a roof, or feet. It was believed. Reserving the ground's range with it was tried, and raised detours from a roof by the roof's height. Now both readings are reserved only if feet would put it on the ground.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 **Cause.** `setHome` gave the mission the middle of the range as its home. The landing's altitude and the winch's depth took middles too.
 
-**Fix.** A mission that measures no height from its home takes off from anywhere in the known ground. The landing and the winch go by the lowest. A stated take-off that is a little off the known ground, as one in feet near the sea is, now holds that ground too.
+**Fix.** A mission that measures no height from its home takes off from anywhere in the known ground. The landing and the winch go by the lowest. A stated take-off that is on the known ground only if it is in feet now holds both readings.
 
 **Cost.** Operators' own missions of that kind hold a taller climb.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Every activated flight was taken to be in the air.
 
-**Fix.** The climb is left out only if the new route starts away from the plan's first volume, or that reaches no lower.
+**Fix.** The climb is left out only if the present plan reaches no lower where the new route starts. At first only the plan's first volume was looked at, and a tester then cleared a rival across the climb of a drone that stood at its customer.
 
 **Cost.** A drone that changes its route straight above its pad holds the sky beneath it.
 

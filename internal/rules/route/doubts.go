@@ -28,12 +28,12 @@ const doArm = 400
 // FlyAloft is Fly for a drone that is in the air. It reserves more where Fly's flights have a Doubt.
 func FlyAloft(r *Request, terrain *heights.Terrain) ([]Flight, error) {
 	flights, err := r.flyEachHeight(flight{aloft: true, hasLeft: true}, terrain, defaultSlicing)
-	if err != nil || r.TakesOff != nil {
+	if err != nil {
 		return flights, err
 	}
 	fromPad, err := r.flyEachHeight(flight{aloft: true}, terrain, defaultSlicing)
 	for k := range fromPad {
-		if fromPad[k].MayClimb {
+		if fromPad[k].MayClimb || fromPad[k].TrustsTakeOff {
 			flights[k].fromPad = &fromPad[k]
 		}
 	}
@@ -61,16 +61,17 @@ func (f *flight) firstDoubt() error {
 
 func (f *flight) doubtHeights(why error) { f.oddHeights = cmp.Or(f.oddHeights, why) }
 
-// givenHome returns the take-off that an option gives. One that is off the known ground may be on a roof. But it may also
-// be in feet, or left over from another site. So the ground is reserved too, and if it is far off, that is a doubt.
+// givenHome returns the take-off that an option gives. One far from the known ground is likely to be in feet, or left over from another site.
+// One that is a little off may be on a roof. But near sea level it may be in feet too, and both are then reserved.
 func (f *flight) givenHome(option string, home span) span {
 	ground, known := f.level(mission.Ground, &geo.Volume{Center: *cmp.Or(f.homePosition(), f.firstAt, &f.now.at)})
-	switch offM := max(ground.low-home.high, home.low-ground.high); {
+	offM := func(s span) float64 { return max(ground.low-s.high, s.low-ground.high) }
+	switch inFeet := home.minus(exactly((1 - footM) * or(f.request.TakeoffElevationM, 0))); {
 	case !known:
-	case offM > farFromGroundM:
-		f.doubtHeights(refuse(option, "is %.0f m from the ground there; give it in metres, or widen ground_elevation_m to include a take-off from a roof", offM))
-	case offM > homeOffGroundM:
-		return home.with(ground)
+	case offM(home) > farFromGroundM:
+		f.doubtHeights(refuse(option, "is %.0f m from the ground there; give it in metres, or widen ground_elevation_m to include a take-off from a roof", offM(home)))
+	case offM(home) > homeOffGroundM && offM(inFeet) <= homeOffGroundM:
+		return home.with(inFeet)
 	}
 	return home
 }

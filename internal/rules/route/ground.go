@@ -7,6 +7,7 @@ package route
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -28,6 +29,11 @@ func (p place) outline() *geo.Volume {
 func (f *flight) knowsGround(under *geo.Volume) bool {
 	_, known := f.level(mission.Ground, under)
 	return known
+}
+
+// lacksGround reports whether the flight has wanted ground that is unknown.
+func (f *flight) lacksGround() bool {
+	return slices.ContainsFunc(f.doubts.Needs, func(n Need) bool { return n.Option == string(heights.NoGround) })
 }
 
 // groundAt returns the ground on which a mission may come down.
@@ -66,7 +72,7 @@ func (f *flight) isAtAHome(p place) bool {
 // isLinesTakeOff reports whether a position is that of the take-off from which a line's heights are measured.
 func (f *flight) isLinesTakeOff(at geo.LngLat) bool {
 	r, first := f.request, &f.mission.Items[0]
-	if mission.Reference(r.Above) != mission.Takeoff || !isSamePad(*first.At, at) {
+	if f.hasLeft || mission.Reference(r.Above) != mission.Takeoff || !isSamePad(*first.At, at) {
 		return false
 	}
 	surface, heightM := f.asWritten(first, f.choiceM)
@@ -84,6 +90,7 @@ func (f *flight) isLinesTakeOff(at geo.LngLat) bool {
 // surfaceUnder returns what gives the ground beneath a place on a line, or false if nothing does.
 func (f *flight) surfaceUnder(p place) (_ mission.Reference, known bool) {
 	if f.isLinesTakeOff(p.at) {
+		f.trustsTakeOff = true
 		return mission.Takeoff, true
 	}
 	return mission.Ground, f.knowsGround(&geo.Volume{Center: p.at})

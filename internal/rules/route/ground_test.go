@@ -40,6 +40,8 @@ func TestADipInMidLineGoesOnToTheLowestGround(t *testing.T) {
 	require.ErrorContains(t, doubtOf(t, with(intoAValley(andBack), withNoGround)), "set ground_elevation_m")
 	hovering := with(intoAValley(andBack), func(r *Request) { r.Waypoints[3], r.GroundElevationM = []float64{-93, 45.009, 20}, nil })
 	require.NoError(t, doubtOf(t, hovering))
+	hovering.GroundElevationM = []float64{150, 280} // Its foot is then meant for a customer uphill.
+	checkSightings(t, hovering, []sighting{{-93, 45.009, valleyFloorM, 230}}, nil)
 }
 
 func TestAnEndOverUnknownGroundIsRefusedUnlessItSaysFalse(t *testing.T) {

@@ -128,8 +128,10 @@ func (f *flight) mayTouchDown(k int) bool {
 	switch surface, heightM := f.asWritten(&items[k], f.cruiseM); {
 	case k == 0 && r.TakesOff != nil && !r.takesOff(), k+1 == len(items) && r.Lands != nil && !r.lands():
 		return false
-	case surface == mission.Takeoff, surface == mission.Ground:
+	case surface == mission.Ground:
 		return heightM <= 0
+	case surface == mission.Takeoff:
+		return heightM <= 0 || f.mayBeOnGround(f.now)
 	}
 	return !f.knowsGround(&geo.Volume{Center: f.now.at}) || f.mayBeOnGround(f.now)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/golang/geo/s2"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
@@ -25,22 +26,50 @@ func (f *flight) becomesMission() bool { return f.mission.Flyers == 0 && f.reque
 // planAsMission plans a line that has not begun as the mission that it becomes.
 func planAsMission(fresh *flight, cut slicing) (Flight, error) {
 	line := *fresh
-	if err := line.fly(); err != nil || line.firstDoubt() != nil {
-		line = *fresh
-		return line.plan(cut)
+	if err := line.fly(); err != nil {
+		return Flight{}, err
+	} else if leavesAStop := line.hasLeft && line.request.takesOff(); leavesAStop || line.firstDoubt() != nil { // Its mission would begin at home's level.
+		return planInDoubt(fresh, Missing{}, cut)
+	} else if unsaid := line.unsaidEnds(); unsaid.Needs != nil {
+		return planInDoubt(fresh, unsaid, cut)
 	}
-	if unsaid := line.unsaidEnds(); unsaid.Needs != nil {
-		line = *fresh
-		line.doubts = unsaid
-		return line.plan(cut)
+	return line.planMission(cut)
+}
+
+// planInDoubt plans a line that fixes no one mission. A drone in the air also gets the mission that holds the most: it lands, on any ground.
+func planInDoubt(fresh *flight, unsaid Missing, cut slicing) (Flight, error) {
+	line, worst, r := *fresh, *fresh, *fresh.request
+	line.doubts = unsaid
+	flown, err := line.plan(cut)
+	if err != nil || !fresh.aloft {
+		return flown, err
 	}
-	m, options, err := line.asMission(0)
+	r.TakesOff, r.Lands, r.ClimbMS = cmp.Or(r.TakesOff, new(line.mayClimb)), cmp.Or(r.Lands, new(true)), cmp.Or(r.ClimbMS, new(usualDescentMS))
+	r.Above = cmp.Or(r.Above, client.AboveEllipsoid)
+	if line.lacksGround() {
+		lowest := slices.MinFunc(line.moves, func(a, b move) int { return cmp.Compare(a.to.altitude.low, b.to.altitude.low) })
+		r.GroundM = []float64{LowestGroundM, max(LowestGroundM, lowest.to.altitude.low)}
+	}
+	worst.request, worst.site = &r, r.site(fresh.site.Terrain)
+	if err := worst.fly(); err != nil {
+		return Flight{}, err
+	}
+	asMission, err := worst.planMission(cut)
+	if err == nil {
+		flown.Plan, err = geo.NewPlan(interleave(flown.Plan.Volumes(), asMission.Plan.Volumes()))
+	}
+	return flown, err
+}
+
+// planMission plans the mission of a line that has been flown.
+func (f *flight) planMission(cut slicing) (Flight, error) {
+	m, options, err := f.asMission(0)
 	if err != nil {
 		return Flight{}, refuse("autopilot", "cannot fly this line: %v", err)
 	}
-	f := flight{request: options, mission: m, site: options.site(fresh.site.Terrain), aloft: fresh.aloft}
-	flown, err := f.plan(cut)
-	flown.Gaps = line.gaps
+	asMission := flight{request: options, mission: m, site: options.site(f.site.Terrain), aloft: f.aloft}
+	flown, err := asMission.plan(cut)
+	flown.Gaps, flown.TrustsTakeOff = f.gaps, f.trustsTakeOff
 	return flown, err
 }
 

@@ -8,6 +8,7 @@ package route
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -44,9 +45,8 @@ func (f *flight) otherReadings() *readings {
 
 // UnderEveryReading returns the flight's plan for a drone that is flying the current one. If its heights are in doubt, each volume
 // also holds them above every surface, and all the heights of the current plan, for as long as it takes to get to any of those.
-// It holds a climb that was not asked for only if the drone may still stand where the current plan begins.
 func (f *Flight) UnderEveryReading(current *geo.Plan) (*geo.Plan, error) {
-	if pad := current.Volume(0); f.fromPad != nil && depthM(&pad, point(f.Start)) >= 0 && pad.FloorM < f.Plan.Volume(0).FloorM {
+	if f.fromPad != nil && f.mayBeginOnAPad(current) {
 		f = f.fromPad
 	}
 	if f.readings == nil {
@@ -69,6 +69,17 @@ func (f *Flight) UnderEveryReading(current *geo.Plan) (*geo.Plan, error) {
 		v.Start, v.End = max(start, v.Start-longerUS), v.End+longerUS
 	}
 	return geo.NewPlan(volumes)
+}
+
+// mayBeginOnAPad reports whether a drone that flies the current plan may stand where this flight begins.
+// That is its take-off only if the plan begins there too, at that level. It may be any other pad if the plan reaches lower there.
+func (f *Flight) mayBeginOnAPad(current *geo.Plan) bool {
+	isOver := func(v geo.Volume) bool { return depthM(&v, point(f.Start)) >= 0 }
+	if first := current.Volume(0); f.fromPad.TrustsTakeOff {
+		return isOver(first) && math.Abs(first.FloorM-f.fromPad.Plan.Volume(0).FloorM) <= DefaultVerticalMarginM
+	}
+	floorM := f.Plan.Volume(0).FloorM
+	return slices.ContainsFunc(current.Volumes(), func(v geo.Volume) bool { return v.FloorM < floorM-homeOffGroundM && isOver(v) })
 }
 
 // surfaces returns the lowest and the highest that a height under an outline may be measured from.
