@@ -23,7 +23,7 @@ const (
 )
 
 // SituationOf reads a flight afresh. It shows the caller nothing, so it notes nothing as told.
-// The plan is the one that a drone in the air is flying.
+// The plan is that of a flight which has been activated.
 func SituationOf(ctx context.Context, p *Provider, call writes.Call, c Caller, flight string, r *Request) (Situation, *geo.Plan, error) {
 	id, err := p.flights.ID(ctx, c, flight)
 	if err != nil {
@@ -49,5 +49,5 @@ func SituationOf(ctx context.Context, p *Provider, call writes.Call, c Caller, f
 	case p.Writes.Repeats.GrantedBefore(call, id) != nil:
 		return Repeated, flying, nil
 	}
-	return OnTheGround, nil, nil
+	return OnTheGround, flying, nil
 }

@@ -8,4 +8,4 @@
 
 **Cost.** A change of a route that trusts its take-off reads the flight first, which takes a barrier.
 
-**Test.** `route.TestANewRoutesStartIsNotTheTakeOff`.
+**Test.** `route.TestANewRoutesStartIsNotTheTakeOff`, and `api.TestADroneThatStandsAtItsCustomerIsNotAtItsTakeOff`, since a drone that has said `ground` is read by another path.

@@ -92,6 +92,8 @@ type Call struct {
 	flying *geo.Plan
 	// mayClimb says that one of those routes was given a climb, which a drone in the air does not need.
 	mayClimb bool
+	// trustsTakeOff says that some route takes its first point for the take-off.
+	trustsTakeOff bool
 	// onBody, if set, is shown the body before the handler is.
 	onBody func([]byte)
 	// lease is set on a Lasting route.

@@ -21,7 +21,7 @@ func (c *Call) settleDoubt(ctx context.Context, flight string, request *provider
 	switch {
 	case err != nil:
 		return nil, err
-	case situation == provider.OnTheGround:
+	case situation == provider.OnTheGround && (c.doubt != nil || !c.trustsTakeOff): // Otherwise it may stand at a stop, and not at its take-off.
 		return request, c.doubt
 	case current == nil:
 		return request, nil

@@ -123,3 +123,23 @@ func TestAnActivatedFlightHoldsItsClimbWhileItMayStandOnItsPad(t *testing.T) {
 	require.InDelta(t, 450, volumes[0].FloorM, 0.2)
 	require.Less(t, volumes[len(volumes)-1].FloorM, -420.0, "it may land on the lowest ground on Earth")
 }
+
+func TestADroneThatStandsAtItsCustomerIsNotAtItsTakeOff(t *testing.T) {
+	n, now := serveOne(t), time.Now()
+	line := func(from, to float64, depart time.Time) client.FlightRequest {
+		return client.FlightRequest{Route: &client.Route{
+			Waypoints: [][]float64{{from, 0, 40}, {to, 0, 40}}, Above: client.AboveTakeoff, HomeAltitudeM: new(400.0), GroundM: []float64{300, 405},
+			TakesOff: new(true), Lands: new(true), SpeedMS: new(15.0), ClimbMS: new(3.0), Depart: depart,
+		}}
+	}
+	file(t, n.operator, "f", line(0.05, 0.059, now.Add(-150*time.Second)))
+	_, err := n.operator.Activate(t.Context(), "f")
+	require.NoError(t, err)
+	_, err = n.operator.ReportPosition(t.Context(), "f", client.Position{Point: client.LngLat{0.059, 0}, AltitudeM: 320, Time: now, Status: "ground"})
+	require.NoError(t, err)
+	standing, err := n.operator.Flight(t.Context(), "f")
+	require.NoError(t, err)
+	back, err := n.operator.Change(t.Context(), "f", standing.Token, line(0.059, 0.05, now))
+	require.NoError(t, err)
+	require.Less(t, back.Volumes[0].FloorM, 300.0)
+}
