@@ -12,4 +12,4 @@
 
 **Test.** `TestARestoreBringsTheTrackBackAndSaysWhatIsLost`.
 
-**What the fix broke in a rig.** The shipper's tests compare two backups once the book is still. A backup now also says how long its node has listened for reports, which never stops growing, so one test waited for ever and another counted that record as a step. The rig now leaves it out of the comparison, as it does the reach.
+**What the fix broke in a rig.** The shipper's tests compare two backups once the book is still. A backup now also says how long its node has listened for reports, which never stops growing, so one test waited for ever and another counted that record as a step. The rig now masks its times, as it does the reach, and still demands the record.

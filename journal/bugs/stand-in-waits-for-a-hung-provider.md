@@ -12,6 +12,8 @@
 
 **Not chosen.** Logging it at once would give every stray that is relayed through a sound pool a second hazard, and would double its notifications.
 
-**Cost.** A provider that is only slow gets a needless hazard beside its stray's own, until the USS's second write after it. If the rival cannot log for 5 s while the relay succeeds, that hazard can land after the answer. So the fault runs no longer demand free sky after the deletion of a stray whose write took that long. They still demand that it was closed.
+**Cost.** A provider that is only slow gets a needless hazard beside its stray's own, until the USS's second write after it.
+
+**A stand-in that lands late.** At first it could land after the relayed write had been answered and the intent deleted, and we excused that in the fault runs. A second reading called that a looser test, rightly. The early stand-in now names the write's OVN, and holds nothing once the intent has another, so the fault runs are as they were: `f3548.TestAStandInThatLandsAfterItsRelayedWriteHoldsNothing`.
 
 **Test.** `f3548.TestAStrayIsHeldWithinASecondWhileItsProviderHangs`.

@@ -8,7 +8,7 @@
 
 **Fix, from pool version 7.** The provider's own write counts from the first stand-in too, and the intent's `StateSince` takes that time. So the reach outlasts the stand-in's withdrawal. A new field in the reference would have done the same, with a change to the snapshot's format.
 
-**The first fix split the two programs.** It kept the new date from falling before the intent's last state, and did that even with no stand-in, so before the gate too. That changes nothing unless the present has gone back. Independent testing started three clocks 40 s fast and corrected them, and both upgraded nodes raised `diverged`. No recorded log has such a step. The rule now needs a stand-in, which only version 7 passes on: `index.TestAStrayWithNoStandInIsDatedByThePresentThoughClocksWerePutBack`.
+**The first fix split the two programs.** It kept the new date from falling before the intent's last state, and did that even with no stand-in, so before the gate too. That changes nothing unless the present has gone back. Independent testing started three clocks 40 s fast and corrected them, and both upgraded nodes raised `diverged`. No recorded log has such a step. [That is fixed](stray-dated-by-its-activation.md), and also shown by `index.TestAStrayWithNoStandInIsDatedByThePresentThoughClocksWerePutBack`.
 
 **Cost.** None.
 

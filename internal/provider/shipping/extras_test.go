@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/provider/shipping"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -50,10 +51,10 @@ func TestStepsAreShippedWhileTheBookHasYetToGetThem(t *testing.T) {
 		w.Weaken() // A step waits a second to be certified.
 		w.file()
 		w.wait(time.Second / 2)
-		require.Equal(w, 1, w.countRecords(w.fetch(), "z2"))
+		require.Equal(w, 1, w.countRecords(w.fetch(), "z2"+records.StepPrefix))
 		w.Certify()
 		w.wait(time.Minute)
-		require.Zero(w, w.countRecords(w.requireCurrent(), "z2"))
+		require.Zero(w, w.countRecords(w.requireCurrent(), "z2"+records.StepPrefix))
 	})
 }
 

@@ -257,8 +257,10 @@ func (w *world) records(file []byte) map[string]string {
 		if key == "z5" || key == "z6z5" {
 			value = regexp.MustCompile(`"(seq|reach)":\d+`).ReplaceAll(value, nil)
 		}
-		// Like the reach, the time through which a node has listened for reports grows while the book is still.
-		if !strings.HasPrefix(key, "e1backup") && !strings.HasPrefix(key, "z2k1w") {
+		if strings.HasPrefix(key, "z2k1w") { // Like the reach, the time that a node has listened for reports moves while the book is still.
+			key = "z2k1w"
+		}
+		if !strings.HasPrefix(key, "e1backup") {
 			records[key] = string(value)
 		}
 		return nil

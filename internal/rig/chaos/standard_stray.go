@@ -19,9 +19,6 @@ import (
 
 const strayLane = 34
 
-// standInGivenUp is how long a node tries to log a stray's hazard beside a slow relay. After that the hazard may land late.
-const standInGivenUp = 5 * time.Second
-
 var errStrayNotTaken = errors.New("the rival's node did not say that it held the stray's sky")
 
 func (s *street) strayIntent(round int) obstacle {
@@ -31,7 +28,7 @@ func (s *street) strayIntent(round int) obstacle {
 		address := "https://" + home.ID + ".invalid"
 		return map[string]any{"extents": extents, "state": state, "uss_base_url": address, "new_subscription": map[string]any{"uss_base_url": address}}
 	}
-	settled := false
+	taken := false
 	return obstacle{
 		kind: "hazard", barred: barred,
 		raise: func(ctx context.Context) error {
@@ -44,11 +41,9 @@ func (s *street) strayIntent(round int) obstacle {
 			}
 			pause(ctx, 4*lookEvery) // Its provider may go down meanwhile.
 			to := rival.Nodes[round%len(rival.Nodes)].URL + intentsPath + id + "/" + filed.OVN
-			began := time.Now()
-			if !home.declaresAt(ctx, to, body("Nonconforming", extentOf(planned), extentOf(barred))) {
+			if taken = home.declaresAt(ctx, to, body("Nonconforming", extentOf(planned), extentOf(barred))); !taken {
 				return errStrayNotTaken
 			}
-			settled = time.Since(began) < standInGivenUp
 			return nil
 		},
 		lift: func(ctx context.Context) error {
@@ -57,7 +52,7 @@ func (s *street) strayIntent(round int) obstacle {
 				switch {
 				case err != nil:
 					return err
-				case left.Version == 0 && !settled: // Its hazard may still land.
+				case left.Version == 0 && !taken: // Its hazard may still land.
 					return errStrayNotTaken
 				case left.Version == 0:
 					return nil

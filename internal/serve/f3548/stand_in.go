@@ -44,18 +44,33 @@ func (s *Server) relayWrite(ctx context.Context, c *call) error {
 	if stray == nil {
 		return s.relay.forward(ctx, c, body, to, s.Proposer)
 	}
-	hold := sync.OnceValues(func() (*registry.Result, error) { return s.standIn(c, stray) })
-	late := time.AfterFunc(standInWait+standInRoundTrips*s.Registry.Index().Charter().RoundTrip(), func() { _, _ = hold() })
-	waits := s.Registry.PoolVersion() < 7 && late.Stop() // A needless stand-in would refuse its intent's return.
+	endEarly := s.standInSoon(c, stray)
 	unanswered := s.relay.forward(ctx, c, body, to, s.Proposer)
-	if (waits || late.Stop()) && unanswered == nil {
-		return nil
-	}
-	held, err := hold() // It reads the call, so it must end first.
+	held, err := endEarly()
 	if unanswered == nil {
 		return nil
 	}
+	if _, refused := errors.AsType[refusal](err); refused || held == nil && err == nil {
+		held, err = s.standIn(c, stray, "")
+	}
 	return answerStandIn(c, held, err, unanswered)
+}
+
+// standInSoon logs a stand-in beside a relay that is slow. It holds nothing once the relayed write has replaced the OVN that it names.
+// end must be called before the call is over. It returns nil twice if nothing was proposed.
+func (s *Server) standInSoon(c *call, stray *wire.PutReference) (end func() (*registry.Result, error)) {
+	if s.Registry.PoolVersion() < 7 { // A needless stand-in would refuse its intent's return.
+		return func() (*registry.Result, error) { return nil, nil }
+	}
+	ovn := c.version()
+	hold := sync.OnceValues(func() (*registry.Result, error) { return s.standIn(c, stray, ovn) })
+	late := time.AfterFunc(standInWait+standInRoundTrips*s.Registry.Index().Charter().RoundTrip(), func() { _, _ = hold() })
+	return func() (*registry.Result, error) {
+		if late.Stop() {
+			return nil, nil
+		}
+		return hold()
+	}
 }
 
 // readStray returns a valid off-nominal write that this node could stand in for, or else nil. The manager's own node words any refusal.
@@ -74,13 +89,15 @@ func (s *Server) readStray(c *call, body []byte) *wire.PutReference {
 	return put
 }
 
-// standIn holds a stray's volumes. It has its own time, since a node that hangs uses up the request's.
-func (s *Server) standIn(c *call, stray *wire.PutReference) (*registry.Result, error) {
+// standIn holds a stray's volumes, if its intent has an OVN or that is "". It has its own time, since a node that hangs uses up the request's.
+func (s *Server) standIn(c *call, stray *wire.PutReference, ovn string) (*registry.Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callWait)
 	defer cancel()
 	id, _ := c.id() // readStray has checked it.
+	command := registry.StandInFor(c.caller.Provider, stray)
+	command.Version = ovn
 	// It only closes sky, so it may land however late, like one of the node's own duties.
-	return s.decide(attempts.AsDuty(ctx), c, id, registry.StandInFor(c.caller.Provider, stray), replica.Urgent)
+	return s.decide(attempts.AsDuty(ctx), c, id, command, replica.Urgent)
 }
 
 // answerStandIn is given what standIn returned, and how the relay failed.

@@ -251,3 +251,19 @@ func TestASlowRelayLeavesNoStandInBeforeVersion7(t *testing.T) {
 		uss.write(200, f.next, r.intentIn("Activated", r.geo(spot{})))
 	})
 }
+
+func TestAStandInThatLandsAfterItsRelayedWriteHoldsNothing(t *testing.T) {
+	r, uss, f := failedOver(t, versions.Newest)
+	r.cutAlpha(false)
+	plan, err := geo.NewPlan([]geo.Volume{r.geo(spot{eastM: 600})})
+	require.NoError(t, err)
+	m, id := r.nodes["bravo"].machine, uuid.MustParse(f.id)
+	late := registry.StandInFor("alpha", &wire.PutReference{Plan: plan.AppendBinary(nil), State: uint32(index.Nonconforming)})
+	late.Id, late.Manager, late.Nonce, late.Version = id[:], "one", make([]byte, 16), f.Get("ovn").String()
+
+	f = uss.write(200, f.next, r.strayingTo(spot{eastM: 600}))
+	uss.call(200, http.MethodDelete, f.next, nil)
+	late.Basis = m.Seq()
+	require.Equal(t, registry.Conflict, r.apply("bravo", m.Encode(late)).(*registry.Result).Outcome)
+	require.False(t, r.isClosed(spot{eastM: 600}))
+}

@@ -69,6 +69,8 @@ func (c *command) standIn(provider string) step {
 		switch {
 		case provider == c.party || x.Charter().Provider(provider) == nil:
 			return refuse(Forbidden, "a stand-in is for a rival that is a member")
+		case c.Version != "" && c.version() >= 7 && (old == nil || old.OVN() != c.Version):
+			return refuse(Conflict, "the intent has changed since")
 		case old == nil:
 			hold.Intent = index.ID{}
 		case old.IsConstraint() || old.Owner != provider || old.Manager != c.Manager:
