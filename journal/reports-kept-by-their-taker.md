@@ -7,7 +7,7 @@ A report reached its track only if it was accepted, and then by one message that
 ## The rules
 
 1. A report is recorded once its sender and position are checked, before anything decides its answer.
-2. Its taker keeps it on disk until the book of the flight's provider has it.
+2. Its taker writes it to disk and sends it on before any answer, and keeps it until the book of the flight's provider has it.
 3. Every gap means "not recorded". `lost` stays in the answer and is always true, so earlier clients read it rightly.
 
 ## Options
@@ -27,7 +27,31 @@ Parcels are 30 s long because the check costs a seek for each flight in each par
 
 The usual message waited up to 10 ms for its link, so a node could answer and die with it. The links are now pushed before the answer. A bulk still pays once, but a single report pays a system call for each node that follows its flight.
 
-The spool is never synced. A sync on the log's disk could delay a clearance, and a report is already in its provider's memory when it is answered.
+The spool is never synced. A sync on the log's disk could delay a clearance, and a crash of the program takes nothing that the kernel has.
+
+## Writing before the answer
+
+At first a duty wrote the spool ten times a second, on the wrong guess that an answered report is always in its provider's memory. One that is refused was sent up to 100 ms later, and one at a rival that is cut off is sent nowhere. So [one crash lost answered reports](bugs/crash-of-the-taker-loses-an-answered-report.md). Only the last option here was built.
+
+| Option | Outcome |
+|---|---|
+| Write more often | It narrows the hole and leaves it open |
+| Write on the request's goroutine | A write cannot be timed out, so a hung disk would hold every report |
+| Copy into a mapped file | No system call, but a page fault can hang in the same way, and a full disk sends a signal |
+| One goroutine writes, and answers wait for it with a limit | Chosen (`tracks/batch.go`) |
+
+The write begins once a call's reports are read, so it runs beside the round or the log's write, and delays no verdict. A call that must still wait first gives up its turn and its worker. The wait is in `Call.proceed`, which every answer passes, since a parked call can fail outside its handler.
+
+The limit of 200 ms counts from when a batch was first asked for. A disk that hangs so delays the answers of two such spans, and none after them.
+
+`BenchmarkSpool` adds 2,500 single reports a second on a real disk. It ran three times each way, at a load of about 45 on 32 cores.
+
+| For each report | Answered first | Written first |
+|---|---|---|
+| Processor time in µs, with the benchmark's own | 28, 29, 26 | 45, 42, 54 |
+| Mean wait in µs, with no round to hide it | 1 | 20, 19, 25 |
+
+That is about 19 µs for each call, or 5% of one core. A bulk's reports share one write. A refused report now also costs its sends at once, as an accepted one does, and the benchmark leaves that out.
 
 ## What was kept, against the first plan
 
@@ -44,6 +68,7 @@ The first run killed the home's nodes within seconds of the rival's wipe, and la
 ## What it gives up
 
 - **A rival's late reports carry no proof.** A proof of the pass cannot be checked once that pass has been replaced, and a restore replaces them all. Dropping such reports would lose confirmed ones, so they are kept and marked `unverified`. A lying rival can so add marked points to a track. They have their own buffers, so they cannot crowd out true ones.
+- While a disk is full, or takes over 200 ms for a write, reports are answered from memory. A crash then loses those that reached no node of their provider, and may leave no gap.
 - A rival has the exact positions that it took on its disk for two minutes, or for as long as their provider is away.
 - A credential is checked against the node's own copy of the book. A report that comes just as its credential is revoked is recorded, and then refused.
 - A request that is turned away before its body is read, for its credential or for overload, leaves only a gap.

@@ -62,6 +62,14 @@ func (f *Finder) Local(c access.Caller, flight string) *index.Entry {
 	return nil
 }
 
+// LocalTrail is Local for a flight that has closed, and still takes reports.
+func (f *Finder) LocalTrail(c access.Caller, flight string) *index.Entry {
+	if e := f.index.Trail(f.brand.On(f.secret.FlightID(c.Operator, flight))); e != nil && e.Owner == f.id {
+		return e
+	}
+	return nil
+}
+
 // Fresh returns the entry of the caller's flight, live or closed.
 func (f *Finder) Fresh(ctx context.Context, c access.Caller, flight string) (*index.Entry, error) {
 	id, err := f.ID(ctx, c, flight)

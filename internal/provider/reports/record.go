@@ -13,8 +13,10 @@ import (
 // Tracks keeps reports for the providers of their flights. None of its methods waits.
 type Tracks interface {
 	// Keep is given each report that this node takes, and Tell those of them that the Desk does not share.
-	Keep(tracks.Report)
+	Keep(tracks.Report) *tracks.Batch
 	Tell(tracks.Report)
+	// SendTold sends at once what Tell was given.
+	SendTold()
 	// Hear is given the reports of the provider's own flights that other nodes share.
 	Hear(index.ID, index.Report)
 }
@@ -23,8 +25,10 @@ type Tracks interface {
 type recording struct {
 	// kept has no Home until the report is recorded.
 	kept tracks.Report
-	// isShared says that the nodes of the flight's provider have been sent it.
-	isShared bool
+	// batch takes it to this node's disk.
+	batch *tracks.Batch
+	// isShared says that the nodes of the flight's provider are being sent it, and isTold that this is by Tell.
+	isShared, isTold bool
 }
 
 // record does nothing the second time. e is the flight if that has admitted the sender, or else nil.
@@ -32,6 +36,9 @@ func (r *Report) record(e *index.Entry) {
 	d := r.desk
 	if r.kept.Home != "" || d.checkReport(r.report) != nil {
 		return
+	}
+	if e == nil && !r.IsGiven() { // The index may have forgotten a cancelled flight, and the archive needs a barrier.
+		e = d.flights.LocalTrail(r.caller, r.flight)
 	}
 	switch {
 	case e != nil:
@@ -41,17 +48,40 @@ func (r *Report) record(e *index.Entry) {
 		r.kept = tracks.Report{Home: holder.Owner, Flight: r.id, Report: r.exact(), Unverified: holder.IsReplaced}
 	}
 	if r.kept.Home != "" {
-		d.tracks.Keep(r.kept)
+		r.batch = d.tracks.Keep(r.kept)
 	}
 }
 
-// Finish must follow IsRoutine if the report is refused without Take. It may be called again.
+// Finish tells the track of a report that has not been shared. Take and HandOver call it, and it may be called again.
 func (r *Report) Finish() {
 	if r.kept.Home != "" && !r.isShared {
 		r.desk.tracks.Tell(r.kept)
-		r.isShared = true
+		r.isShared, r.isTold = true, true
 	}
 }
 
-// HandOver must come before a call's reports are answered. They have then left this node, and so outlast it. It never waits.
-func (d *Desk) HandOver() { d.network.pushWaiting() }
+// BeginWrite may follow IsRoutine. The report is then written while it is judged, so that HandOver seldom waits.
+func (r *Report) BeginWrite() { r.batch.Begin() }
+
+// HandOver must come before any answer to a call's reports. They are then in this node's files, and so outlast its crash.
+// They have also been sent on, and so outlast its disk. It waits only for those files, briefly, and calls beforeWait first.
+func (d *Desk) HandOver(beforeWait func(), reports ...*Report) {
+	var isShared, isTold, isPending bool
+	for _, r := range reports {
+		r.Finish()
+		isShared, isTold = isShared || r.isShared && !r.isTold, isTold || r.isTold
+		isPending = r.batch.Begin() || isPending
+	}
+	if isTold {
+		d.tracks.SendTold()
+	}
+	if isShared {
+		d.network.pushWaiting()
+	}
+	if isPending {
+		beforeWait()
+		for _, r := range reports {
+			r.batch.Wait()
+		}
+	}
+}

@@ -80,6 +80,8 @@ type courier struct {
 	started time.Time
 	// offers has room for one from each node.
 	offers chan offer
+	// sending is held while told entries are in neither told nor the network. It is taken before mu.
+	sending sync.Mutex
 
 	mu sync.Mutex
 	// told has each provider's entries that wait to be sent.
@@ -105,11 +107,13 @@ func newCourier(c Config, k *Keeper) *courier {
 }
 
 // Keep takes a report of any provider's flight, and keeps it until that provider's book has it. It never waits for a log or a disk.
-func (k *Keeper) Keep(r Report) {
+// The report's answer must wait for the Batch.
+func (k *Keeper) Keep(r Report) *Batch {
 	e := r.entry()
-	if k.courier.spool.add(r.Home, e); r.Home == k.config.Proposer.Provider {
+	if r.Home == k.config.Proposer.Provider {
 		k.hear(e.flight, e.point)
 	}
+	return k.courier.spool.add(r.Home, e)
 }
 
 // Tell sends a report that has been kept to the nodes of its provider, so that its track shows it at once.
@@ -121,6 +125,9 @@ func (k *Keeper) Tell(r Report) {
 		c.told[r.Home] = r.entry().appendTo(c.told[r.Home])
 	}
 }
+
+// SendTold returns once all that Tell was given has been sent. It never waits for a peer.
+func (k *Keeper) SendTold() { k.courier.sendTold() }
 
 func (c *courier) start(ctx context.Context, duties *attempts.Duties) {
 	c.Network.Listen(c.receive, nil, nil)
@@ -159,6 +166,8 @@ func (c *courier) otherNodes(provider string) (names []string, isMember bool) {
 }
 
 func (c *courier) sendTold() {
+	c.sending.Lock()
+	defer c.sending.Unlock()
 	c.mu.Lock()
 	told := c.told
 	if len(told) == 0 {

@@ -2,7 +2,7 @@ package tracks
 
 // This file keeps the reports that a node has taken, until the books of their providers have them.
 //
-// A report only joins a parcel in memory, and a duty writes that out ten times a second. Nothing is synced, since a
+// A report joins a parcel in memory, and is written out before its answer (batch.go). Nothing is synced, since a
 // sync could hold up the log's. So the files outlast a crash of the program, and a power cut takes their last seconds.
 //
 // A parcel is one file, named for its provider and a number. It has blocks: a length (4), a CRC-32 (4), and entries.
@@ -53,9 +53,9 @@ type parcel struct {
 	// isUrgent says that the provider has probably missed these reports, so they are offered without delay.
 	isUrgent bool
 
-	// spool.files guards these. After a write has failed, the rest of the parcel stays in memory.
+	// spool.files guards these. isOffDisk says that no more is written, since a write has failed or the parcel has been erased.
 	file      vfs.File
-	hasFailed bool
+	isOffDisk bool
 }
 
 // spool is safe for concurrent use.
@@ -64,6 +64,8 @@ type spool struct {
 	folder string
 	// files is held while the disk is used. It is taken before mu, which is never held then.
 	files sync.Mutex
+	// isClosed says that the files are left for the next run. files guards it.
+	isClosed bool
 
 	mu sync.Mutex
 	// parcels are oldest first, and open has each provider's that still takes reports.
@@ -72,6 +74,9 @@ type spool struct {
 	bytes, unwrittenBytes int
 	// dropped spans each provider's reports that there was no room for, or that could not be read.
 	dropped map[string]span
+	// batch has what was added since the last write began, or is nil. hasWriter says that writeAsked is running.
+	batch     *Batch
+	hasWriter bool
 }
 
 // openSpool takes up the parcels that an earlier run has left. Their reports may have been in that run's memory alone.
@@ -100,12 +105,12 @@ func openSpool(disk vfs.FS, folder string) *spool {
 	return s
 }
 
-func (s *spool) add(home string, e entry) {
+func (s *spool) add(home string, e entry) *Batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unwrittenBytes >= maxUnwrittenBytes {
 		s.noteDropped(home, span{e.ms, e.ms + 1})
-		return
+		return nil
 	}
 	p := s.open[home]
 	if p == nil || p.bytes >= parcelBytes {
@@ -114,6 +119,13 @@ func (s *spool) add(home string, e entry) {
 	}
 	p.unwritten, p.dates = e.appendTo(p.unwritten), p.dates.with(span{e.ms, e.ms + 1})
 	p.bytes, s.bytes, s.unwrittenBytes = p.bytes+entryBytes, s.bytes+entryBytes, s.unwrittenBytes+entryBytes
+	if s.batch == nil {
+		s.batch = &Batch{spool: s, done: make(chan struct{})}
+	}
+	if !slices.Contains(s.batch.parcels, p) {
+		s.batch.parcels = append(s.batch.parcels, p)
+	}
+	return s.batch
 }
 
 // noteDropped needs mu.
@@ -124,17 +136,18 @@ func (s *spool) noteDropped(home string, dates span) {
 	s.dropped[home] = dates
 }
 
-// write moves what has been added to the disk, and keeps the spool within its bounds.
+// write moves what has been added to the disk, closes the parcels that are old, and keeps the spool within its bounds.
 func (s *spool) write() {
 	s.files.Lock()
 	defer s.files.Unlock()
+	s.writeBatch()
 	var due []*parcel
 	s.mu.Lock()
 	for _, p := range s.parcels {
 		if s.open[p.home] == p && time.Since(p.opened) >= parcelTime {
 			delete(s.open, p.home)
 		}
-		if !p.hasFailed && (len(p.unwritten) > 0 || p.file != nil) {
+		if p.file != nil && s.open[p.home] != p {
 			due = append(due, p)
 		}
 	}
@@ -152,12 +165,12 @@ func (s *spool) writeParcel(p *parcel) {
 	entries, isOpen := p.unwritten, s.open[p.home] == p
 	s.mu.Unlock()
 	if len(entries) > 0 {
-		p.hasFailed = s.appendBlock(p, entries) != nil
+		p.isOffDisk = s.appendBlock(p, entries) != nil
 	}
-	if p.hasFailed || !isOpen {
+	if p.isOffDisk || !isOpen {
 		p.closeFile()
 	}
-	if !p.hasFailed {
+	if !p.isOffDisk {
 		s.mu.Lock()
 		p.unwritten, s.unwrittenBytes = append([]byte(nil), p.unwritten[len(entries):]...), s.unwrittenBytes-len(entries)
 		s.mu.Unlock()
@@ -213,7 +226,7 @@ func (s *spool) read(p *parcel) (entries []entry, _ error) {
 	entries = parseEntries(p.unwritten)
 	s.mu.Unlock()
 	file, err := s.disk.Open(p.path)
-	if errors.Is(err, fs.ErrNotExist) || err != nil && p.hasFailed {
+	if errors.Is(err, fs.ErrNotExist) || err != nil && p.isOffDisk {
 		return entries, nil
 	} else if err != nil {
 		return nil, err
@@ -245,6 +258,7 @@ func (s *spool) remove(p *parcel, isLost bool) {
 // erase needs files.
 func (s *spool) erase(p *parcel) {
 	p.closeFile()
+	p.isOffDisk = true        // A batch may still name it.
 	_ = s.disk.Remove(p.path) // A file that stays is offered again after a restart.
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -266,8 +280,8 @@ func (s *spool) closeFiles() {
 	s.mu.Unlock()
 	for _, p := range parcels {
 		p.closeFile()
-		p.hasFailed = true
 	}
+	s.isClosed = true
 }
 
 // hurry makes all of a provider's parcels urgent.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/reports"
 	"github.com/airpact/airpact/internal/provider/undone"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -121,6 +122,8 @@ type Call struct {
 	routed map[int]routedPlan
 	// view is what the answer's heights are to be above, if the request says.
 	view *heights.Site
+	// reports are the positions that the call has read, for handOver.
+	reports []*reports.Report
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request, route *Route) *Call {

@@ -88,23 +88,26 @@ func (b *bulk) serve(ctx context.Context) error {
 	case attempts.AsksForBasis(ctx):
 		return attempts.ErrNeedsBasis
 	}
+	b.reports, b.call.reports = make([]reports.Report, len(in.Reports)), make([]*reports.Report, len(in.Reports))
+	for i := range b.reports {
+		b.call.reports[i] = &b.reports[i]
+	}
 	if err := b.call.server.provider.PoolReady(); err != nil {
 		b.recordOnly(in.Reports)
 		return err
 	}
-	b.reports, b.results = make([]reports.Report, len(in.Reports)), make([]client.ReportResult, len(in.Reports))
+	b.results = make([]client.ReportResult, len(in.Reports))
 	b.take(ctx, in.Reports)
-	b.call.server.provider.Reports.HandOver()
 	return b.call.JSON(http.StatusOK, client.ReportResults{Results: b.results})
 }
 
 // recordOnly gives reports that cannot be judged to their tracks, which matter most when the pool is down.
 func (b *bulk) recordOnly(texts reportsInput) {
-	for _, text := range texts {
+	for i, text := range texts {
 		b.call.ticket.Yield()
 		if report, err := b.read(text); err == nil {
-			report.IsRoutine()
-			report.Finish()
+			b.reports[i] = report
+			b.reports[i].IsRoutine()
 		}
 	}
 }
@@ -135,6 +138,7 @@ func (b *bulk) take(ctx context.Context, texts reportsInput) {
 	}
 	ticket.Rest()
 	if len(routine) > 0 {
+		b.reports[routine[len(routine)-1]].BeginWrite() // The earlier ones go with it.
 		b.answerRoutine(ctx, round, routine)
 	}
 	ticket.Rest()
@@ -185,7 +189,6 @@ func (b *bulk) set(ctx context.Context, i int, tracking reports.Tracking, err er
 		b.results[i] = client.ReportResult{Status: http.StatusOK, Conformance: resultOf(&b.reports[i], tracking)}
 		return
 	}
-	b.reports[i].Finish()
 	problem := Problem(b.call.trueReason(ctx, err))
 	if problem == errInternal {
 		b.call.server.config.Logger.Error("a report failed", "error", err)

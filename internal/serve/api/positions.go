@@ -85,15 +85,16 @@ func (c *Call) serveReport(ctx context.Context, read func(*positionInput) (repor
 	if err == nil {
 		report, err = read(&in)
 	}
-	if err != nil || !report.IsRoutine() {
+	isRoutine := err == nil && report.IsRoutine()
+	report.BeginWrite()
+	c.reports = append(c.reports, &report)
+	if !isRoutine {
 		if err := cmp.Or(c.Classify(true), err); err != nil {
-			report.Finish()
 			return err
 		}
 		return c.takeReport(ctx, &report)
 	}
 	if err := c.ticket.ClassifyRoutine(); err != nil {
-		report.Finish()
 		return err
 	}
 	return c.AfterRound(ctx, func(ctx context.Context, c *Call) error {
@@ -119,8 +120,19 @@ func (c *Call) takeReport(ctx context.Context, report *reports.Report) error {
 }
 
 func (c *Call) answerReport(report *reports.Report, tracking reports.Tracking) error {
-	c.server.provider.Reports.HandOver()
 	return c.JSON(http.StatusOK, resultOf(report, tracking))
+}
+
+// handOver comes before every answer, since a report that is refused belongs in its track too.
+func (c *Call) handOver() {
+	if len(c.reports) == 0 {
+		return
+	}
+	c.server.provider.Reports.HandOver(func() {
+		c.ticket.Rest()
+		c.ticket.LeaveWorker()
+	}, c.reports...)
+	c.reports = nil
 }
 
 func resultOf(report *reports.Report, tracking reports.Tracking) *client.PositionResult {
