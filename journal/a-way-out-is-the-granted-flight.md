@@ -22,6 +22,15 @@ It has told nothing of its speed or aircraft. Offering nothing would strand ever
 
 A closure leaves a landing three minutes. The way down to the lowest ground on Earth takes over ten, so I first expected to refuse every landing over unknown ground. The search now proposes the full descent, and then the same column for 175 s with `breaks: descent`. Lengthening the room with the drone's height would be better, and needs a rule in the index.
 
+## Which speed
+
+| Option | Why not |
+|---|---|
+| The mission's least, as first built | A drone on a leg of 15 m/s was [sent back at 3](bugs/way-out-forgot-how-the-drone-flies.md) |
+| The least, with the old volumes held for longer | Beyond 75 m from the drone, a closure allows the old volumes only at their old times |
+| That of the fastest leg that passes the drone | Tried. A mission that goes out at 4 m/s and returns at 10 was offered 10 on its way out |
+| **That of the fastest leg that is due there now** | Where a slow leg meets a fast one, the drone leaves at the fast speed |
+
 ## Remembering the way that was taken
 
 | Option | Why not |
@@ -53,6 +62,8 @@ A node that lacks the logged report waits 0.3 s for it, and then says `way_out_u
 
 - An aeroplane or a VTOL cannot turn inside the room's 75 m: see [the bug](bugs/caught-aeroplane-cannot-turn.md).
 - A report from before the closure came was not logged. Until the next report, a node that missed it can offer from the one before.
+- The old volumes are never lengthened. A drone that flies much faster than its leg's least speed, as when ArduCopter loses a command, may outstay them on its way back. This has not been tried.
+- The 20 m above the ground are the aircraft's, and not its load's.
 - Stated ground is taken to hold under an exit that leaves the route.
 
 ## How it is tested

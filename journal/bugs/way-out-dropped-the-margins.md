@@ -6,7 +6,7 @@
 
 **Cause.** The search took only `speed_m_s` and `descent_m_s` from the route.
 
-**Fix.** A way out has the route's margins and tolerance, and the least speed that its options or commands give. If a closure has no room for those margins, it has narrower ones and says so. See [the design](../a-way-out-is-the-granted-flight.md).
+**Fix.** A way out has the route's margins and tolerance, and the speed that it gives where the drone is. If a closure has no room for those margins, it has narrower ones and says so. See [the design](../a-way-out-is-the-granted-flight.md).
 
 **Cost.** A slow mission's exit may outlast the room, and it then lands.
 

@@ -24,7 +24,7 @@ const (
 	exitHoverS = 120
 	// usualDescentMS is the autopilots' default, for a flight that has given no rate.
 	usualDescentMS = 1.5
-	// The order takes time to reach the drone. So a way out keeps the old volumes that open within keptAhead, until keptFor has passed.
+	// The order takes time to reach the drone. So a way out keeps the old volumes that open within keptAhead, for keptFor or until the drone is back.
 	keptAhead, keptFor = 15 * time.Second, time.Minute
 	// A closure has room for margins of roomyMarginM and roomyVerticalM, and for a landing that takes roomyLanding, wherever the drone is in it.
 	roomyMarginM, roomyVerticalM, roomyLanding = 45, 30, 175 * time.Second
@@ -69,6 +69,7 @@ type escape struct {
 	bounds route.Bounds
 	site   heights.Site
 	chart  *route.Chart
+	habits
 	// line has the granted route's options, and no path. Its margins are all given.
 	line client.Route
 	// breaks is what line has given up.
@@ -76,7 +77,7 @@ type escape struct {
 }
 
 func (c *Caught) newEscape() *escape {
-	s, own := &escape{Caught: c, bounds: route.Bounds{Hovers: true}, chart: route.NewChart(c.At)}, cmp.Or(c.Route, new(client.Route))
+	s, own := &escape{Caught: c, bounds: route.Bounds{Hovers: true, SlowsAtM: math.Inf(-1)}, chart: route.NewChart(c.At)}, cmp.Or(c.Route, new(client.Route))
 	if c.Route != nil {
 		s.bounds = route.BoundsOf((*route.Request)(own), c.Terrain)
 	}
@@ -90,8 +91,8 @@ func (c *Caught) newEscape() *escape {
 		// The drone flies on until the order reaches it, and must then come back.
 		TimeMarginS: new(max(route.DefaultTimeMarginS, *cmp.Or(own.TimeMarginS, new(0.0)))),
 	}
-	if s.bounds.SpeedMS > 0 {
-		s.line.SpeedMS = &s.bounds.SpeedMS
+	if s.habits = s.habitsHere(); s.speedMS > 0 {
+		s.line.SpeedMS = &s.speedMS
 	}
 	return s
 }
@@ -130,7 +131,7 @@ func (s *escape) exitTo(end exitEnd) *WayOut {
 	if !end.isOnRoute {
 		way.Breaks = []string{client.BreaksFence}
 	}
-	return s.offer(way, volumesOf(&line))
+	return s.offer(way, s.volumesOf(&line))
 }
 
 // landings returns one that has the time to reach the lowest ground, and if that is too long for a closure, one that must hurry.
@@ -141,7 +142,8 @@ func (s *escape) landings() []*WayOut {
 	if ground, isKnown := s.groundUnder(&geo.Volume{Center: s.At, RadiusM: max(1, *line.MarginM)}); isKnown {
 		line.GroundM = []float64{min(here[2]-1, ground.LowM-ground.ErrorM), min(here[2]-1, ground.HighM+ground.ErrorM)}
 	}
-	way, volumes := client.WayOut{Kind: client.WayLanding, Waypoints: [][]float64{here}}, volumesOf(&line)
+	way, volumes := client.WayOut{Kind: client.WayLanding, Waypoints: [][]float64{here}}, s.volumesOf(&line)
+	s.allowForCrawl(&line, volumes)
 	ways, limit := []*WayOut{s.offer(way, volumes)}, line.Depart.Add(roomyLanding).UnixMicro()
 	if !slices.ContainsFunc(volumes, func(v geo.Volume) bool { return v.End > limit }) {
 		return ways
@@ -159,12 +161,17 @@ func (s *escape) groundUnder(outline *geo.Volume) (_ heights.Level, isKnown bool
 }
 
 // volumesOf returns none if a line cannot be flown.
-func volumesOf(line *client.Route) []geo.Volume {
+func (s *escape) volumesOf(line *client.Route) []geo.Volume {
 	flights, err := route.FlyAloft((*route.Request)(line), nil)
 	if err != nil {
 		return nil
 	}
-	return flights[0].Plan.Volumes()
+	volumes, laterS := flights[0].Plan.Volumes(), max(0, s.wayBackS()-*line.TimeMarginS)
+	for i := range volumes {
+		volumes[i].FloorM = max(geo.MinAltitudeM, volumes[i].FloorM-s.hangsM)
+		volumes[i].End += wholeSeconds(laterS)
+	}
+	return volumes
 }
 
 // offer gives a way its plan, which has some volumes of its own. It returns nil if there can be no such plan.
@@ -172,13 +179,13 @@ func (s *escape) offer(way client.WayOut, own []geo.Volume) *WayOut {
 	now := s.Now.UnixMicro()
 	volumes := slices.DeleteFunc(s.Plan.Volumes(), func(v geo.Volume) bool { return v.End <= now || v.Start > now+keptAhead.Microseconds() })
 	for i := range volumes {
-		volumes[i].End = min(volumes[i].End, now+keptFor.Microseconds())
+		volumes[i].End = min(volumes[i].End, now+max(keptFor.Microseconds(), wholeSeconds(s.wayBackS())))
 	}
 	plan, err := geo.NewPlan(append(volumes, own...))
 	if err != nil || own == nil {
 		return nil
 	}
-	way.SpeedMS, way.MarginM, way.VerticalMarginM = s.bounds.SpeedMS, *s.line.MarginM, *s.line.VerticalMarginM
+	way.SpeedMS, way.MarginM, way.VerticalMarginM = s.speedMS, *s.line.MarginM, *s.line.VerticalMarginM
 	way.Until, way.Breaks = untilOf(plan), slices.Concat(way.Breaks, s.breaks)
 	return &WayOut{way, plan}
 }

@@ -71,7 +71,7 @@ func (s *escape) exitEnds(m *geo.Meter) (ends []exitEnd) {
 // closedTest returns a test of whether a hover, with its margin, would be in a closure.
 func (s *escape) closedTest(m *geo.Meter) func(r2.Point) bool {
 	now, verticalM := s.Now.UnixMicro(), *s.line.VerticalMarginM
-	there := geo.Extent{FloorM: s.AltitudeM - verticalM, CeilingM: s.AltitudeM + verticalM, Start: now, End: now + time.Hour.Microseconds()}
+	there := geo.Extent{FloorM: s.AltitudeM - s.hangsM - verticalM, CeilingM: s.AltitudeM + verticalM, Start: now, End: now + time.Hour.Microseconds()}
 	var shapes []*shape
 	for _, closure := range s.Closures {
 		for i := range closure.Len() {

@@ -3,6 +3,7 @@
 package route
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -22,7 +23,30 @@ type Bounds struct {
 	// SpeedMS is the least at which the route has the aircraft fly, or zero if it gives none.
 	SpeedMS   float64
 	Stretches []Stretch
+	Parts     []Part
+	// SlowsAtM is the highest altitude at which its autopilot may slow down to land, or minus infinity if it has none.
+	SlowsAtM float64
 }
+
+// Part says how the aircraft flies within ReachM of a straight line, which may have no length.
+type Part struct {
+	From, To geo.LngLat
+	ReachM   float64
+	// It may be there from FirstS to LastS after its departure.
+	FirstS, LastS float64
+	// LeastMS and MostMS are zero where it stays in one place.
+	LeastMS, MostMS float64
+	// HangsM is how far a load may hang beneath it.
+	HangsM float64
+}
+
+// CrawlS returns how much longer than at its own rate the aircraft takes to land through some altitudes.
+func (b *Bounds) CrawlS(fromM, toM, rateMS float64) float64 {
+	return max(0, min(fromM, b.SlowsAtM)-toM) * max(0, 1/slowMS-1/rateMS)
+}
+
+// BrakingS returns how long a copter takes to stop.
+func BrakingS(speedMS float64) float64 { return speedMS / acrossMS2 }
 
 // Stretch is a straight part of a route. FromM and ToM are the highest that the route has the aircraft at its ends, above the ellipsoid.
 type Stretch struct {
@@ -41,9 +65,14 @@ func BoundsOf(r *Request, terrain *heights.Terrain) Bounds {
 		Hovers: true, Fences: fences, HasOddFence: err != nil, SpeedMS: f.leastSpeedMS(),
 		IsForMAVLink: r.Autopilot != "" || f.mission.Flyers&^mission.DJI != 0,
 	}
+	if b.SlowsAtM = math.Inf(-1); b.IsForMAVLink {
+		b.SlowsAtM = math.Inf(1)
+	}
 	if f.fly() != nil {
 		return b
 	}
+	flown := f.asItsAutopilotFlies()
+	b.Parts, b.SlowsAtM = flown.parts(), min(b.SlowsAtM, flown.highestHomeM()+slowM)
 	for _, m := range f.moves {
 		s := Stretch{m.from.at, m.to.at, m.from.altitude.high, m.to.altitude.high}
 		if !m.straight {
@@ -55,6 +84,53 @@ func BoundsOf(r *Request, terrain *heights.Terrain) Bounds {
 		}
 	}
 	return b
+}
+
+// asItsAutopilotFlies returns the mission that a flown line becomes, if it becomes one, and otherwise the flight itself.
+func (f *flight) asItsAutopilotFlies() *flight {
+	if !f.becomesMission() {
+		return f
+	}
+	m, options, err := f.asMission(0)
+	if err != nil {
+		return f
+	}
+	flown := &flight{request: options, mission: m, site: options.site(f.site.Terrain)}
+	if flown.fly() != nil {
+		return f
+	}
+	return flown
+}
+
+// highestHomeM is infinite if the route does not say where home is.
+func (f *flight) highestHomeM() float64 {
+	trial := *f
+	trial.now.altitude = exactly(math.Inf(1))
+	return trial.homeOrNowM()
+}
+
+func (f *flight) parts() (parts []Part) {
+	for _, m := range f.moves {
+		p := Part{From: m.from.at, To: m.to.at, ReachM: m.bulgeM + max(m.from.radiusM, m.to.radiusM), HangsM: m.hangsM}
+		when := *cmp.Or(m.open, &span{m.start.low, m.start.high + m.seconds.high})
+		p.FirstS, p.LastS = when.low-f.marginS, when.high+f.marginS
+		if p.From != p.To && !math.IsNaN(m.speedMS.low) {
+			p.LeastMS, p.MostMS = f.withinLimit(m.speedMS.low), m.speedMS.high
+		}
+		if isStop := f.mission.Flyers == 0 && m.waiting.low > 0; isStop && !m.lowersNothing {
+			p.HangsM = m.to.altitude.low - m.altitude.low
+		}
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+// withinLimit returns the speed that a line's autopilot is sure to reach when it is told to fly at one.
+func (f *flight) withinLimit(speedMS float64) float64 {
+	if f.becomesMission() && autopilotNamed[f.request.Autopilot] == mission.PX4 {
+		return min(speedMS, px4CopterMostMS)
+	}
+	return speedMS
 }
 
 // onlyHovers is for a flight that has not begun, and leaves it so.
@@ -72,7 +148,7 @@ func (f *flight) onlyHovers() bool {
 func (f *flight) leastSpeedMS() float64 {
 	trial, leastMS := *f, or(f.request.SpeedMS, 0)
 	if f.mission.Flyers == 0 {
-		return leastMS
+		return f.withinLimit(leastMS)
 	}
 	trial.chooseFlyers()
 	trial.resetSpeeds(trial.flyers)
