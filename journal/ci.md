@@ -119,3 +119,7 @@ Now one queue takes all of them. The five slowest start first, at a low but ordi
 ## A quick run tries each changed test hard
 
 Two submissions were refused for one test each. One had never run with `-short`, and the other failed mostly on a busy machine. So `.ci/run quick` now finds each test whose text has changed, and runs it with the flags of the plain and the race jobs. It then repeats it 30 times, or for a minute, beside a busy loop on every core. A change to a helper alone is not noticed.
+
+## A power cut before the load was set up
+
+`TestChaosWithAPowerCutDuringARetirement` failed once at a load of about 200, with "subscribe at corvid: connection refused". Its script began 4 s after the fault run had, and on that machine the run was still subscribing when the power was cut. The script now also waits until the run says that it is set up.

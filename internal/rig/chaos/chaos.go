@@ -52,6 +52,8 @@ type Config struct {
 	Outside []client.PoolProvider
 	// Progress gets a line for each fault.
 	Progress io.Writer
+	// Began, if set, is called once the set-up is done. A fault before then fails the run.
+	Began func()
 }
 
 // Result is the outcome of a run.
@@ -275,6 +277,9 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	stop := make(chan struct{})
 	defer close(stop)
 	r.journal.begin()
+	if r.Began != nil {
+		r.Began()
+	}
 	defer r.journal.end()
 	traffic.Go(func() { r.journal.watchMachine(stop) })
 	traffic.Go(func() { s.contend(ctx, stop) })

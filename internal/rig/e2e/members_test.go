@@ -24,16 +24,23 @@ func underJudgedLoad(t *testing.T, providers []client.PoolProvider, duration tim
 	var result *chaos.Result
 	var err error
 	ctx, cancel := context.WithCancel(t.Context())
-	done, began := make(chan struct{}), time.Now()
+	done, isSetUp, began := make(chan struct{}), make(chan struct{}), time.Now()
 	defer func() {
 		cancel()
 		<-done
 	}()
 	go func() {
 		defer close(done)
-		result, err = chaos.Run(ctx, chaos.Config{Seed: 1, Duration: duration, Scenario: "peak", Scale: 0.002, Outside: providers})
+		result, err = chaos.Run(ctx, chaos.Config{
+			Seed: 1, Duration: duration, Scenario: "peak", Scale: 0.002, Outside: providers, Began: func() { close(isSetUp) },
+		})
 	}()
 	time.Sleep(4 * time.Second)
+	select {
+	case <-isSetUp:
+	case <-done:
+		require.NoError(t, err)
+	}
 	script()
 	require.Less(t, time.Since(began), duration, "the load ended before the script")
 	<-done
