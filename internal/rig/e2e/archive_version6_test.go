@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
@@ -172,18 +171,30 @@ func planAt(center client.LngLat, start time.Time) client.FlightRequest {
 
 // requireSameMission demands the same map and options. Only the fence's corners may have moved, by the centimetres that now mark them as Airpact's.
 func requireSameMission(t *testing.T, was, now client.Route) {
-	const corners = `features.#(properties.kind=="fence").geometry.coordinates.0.@flatten`
-	for _, path := range []string{`features.#(properties.kind!="fence")#`, "features.#.properties"} {
-		require.JSONEq(t, gjson.Get(was.File, path).Raw, gjson.Get(now.File, path).Raw)
-	}
-	wasCorners, nowCorners := gjson.Get(was.File, corners).Array(), gjson.Get(now.File, corners).Array()
+	var wasMap, nowMap map[string]any
+	require.NoError(t, json.Unmarshal([]byte(was.File), &wasMap))
+	require.NoError(t, json.Unmarshal([]byte(now.File), &nowMap))
+	wasCorners, nowCorners := fenceCorners(wasMap), fenceCorners(nowMap)
 	require.NotEmpty(t, wasCorners)
 	require.Len(t, nowCorners, len(wasCorners))
-	for k, degrees := range wasCorners {
-		require.InDelta(t, degrees.Num, nowCorners[k].Num, 5e-7)
+	for k, corner := range wasCorners {
+		wasAt, nowAt := corner.([]any)[:2], nowCorners[k].([]any)[:2]
+		require.InDeltaSlice(t, wasAt, nowAt, 5e-7)
+		copy(wasAt, nowAt)
 	}
+	require.Equal(t, wasMap, nowMap)
 	was.File = now.File
 	require.Equal(t, was, now)
+}
+
+// fenceCorners returns the outer ring of a parsed map's fence, and not a copy.
+func fenceCorners(parsed map[string]any) []any {
+	for _, f := range parsed["features"].([]any) {
+		if feature := f.(map[string]any); feature["properties"].(map[string]any)["kind"] == "fence" {
+			return feature["geometry"].(map[string]any)["coordinates"].([]any)[0].([]any)
+		}
+	}
+	return nil
 }
 
 func requireAnswersOf6(t *testing.T, p *pool.Pool, was *answersOf6) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,30 @@ func TestBetweenInstalmentsEachQueryAndGrantGoesByOneWholeEdition(t *testing.T) 
 	}
 	require.True(t, sawOld && sawNew && waited)
 	p.file("b", flight("f", disc(0, 1000, 10, 0, hour)))
+}
+
+func TestAQueryThatWaitsWhileAZoneLeavesDoesNotShowIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, area := newPool(t), disc(100*(2*manyZones-1), 1000, 10, 0, hour)
+		p.must(Done, "a", p.movingNorth())
+		var queries sync.WaitGroup
+		waited := false
+		for p.HasInstalments("a") {
+			if _, answered := p.shownAtOnce(area); !answered {
+				waited = true
+				queries.Go(func() {
+					var page Page
+					assert.NoError(t, p.QueryInto(t.Context(), &page, plan(area), ID{}, 1<<20))
+					assert.Empty(t, page.Matches)
+				})
+			}
+			synctest.Wait()
+			p.must(Done, "a", &Proceed{})
+			synctest.Wait()
+		}
+		queries.Wait()
+		require.True(t, waited)
+	})
 }
 
 // A stream from a query's cursor removes whatever leaves the sky, so the query must have shown all that was there.

@@ -77,6 +77,10 @@ func TestATrailLapsesInSilenceAndNoReportsKeepItForEver(t *testing.T) {
 		p := newPool(t)
 		f := p.cancelledUnheard(nil)
 		_, planEnds := f.Plan.Span()
+		for _, now := range []int64{placeLife + minute, planEnds - t0 - second} {
+			p.tick(now)
+			require.NotNil(t, p.Trail(f.ID), "its plan has not ended")
+		}
 		for now := every; now < lasts+every; now += every {
 			p.tick(planEnds - t0 + now)
 			if require.Equal(t, now < lasts, p.Trail(f.ID) != nil); now < lasts {

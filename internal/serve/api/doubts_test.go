@@ -39,21 +39,28 @@ func lineAt(heightM float64, above string) client.FlightRequest {
 
 // An earlier release granted a route with no `above` the volumes that "ellipsoid" gets now, and kept no route.
 func TestARepeatOfAGrantedFilingIsNotRefusedForADoubt(t *testing.T) {
-	n := serveOne(t)
-	lineAt := func(heightM float64, above string) client.FlightRequest {
-		line := lineAt(heightM, above)
-		line.Route.TakesOff, line.Route.Lands = new(false), new(false)
-		return line
+	for name, ends := range map[string]*bool{"the default ends": nil, "aloft at both ends": new(false)} {
+		t.Run(name, func(t *testing.T) {
+			n := serveOne(t)
+			lineAt := func(heightM float64, above string) client.FlightRequest {
+				line := lineAt(heightM, above)
+				line.Route.TakesOff, line.Route.Lands = ends, ends
+				if ends == nil {
+					line.Route.GroundM = []float64{150, 160}
+				}
+				return line
+			}
+			require.Contains(t, failure(t, http.StatusBadRequest, errOf(n.operator.File(t.Context(), "f", lineAt(220, "")))).Message, "set above")
+			failure(t, http.StatusBadRequest, errOf(n.operator.Check(t.Context(), lineAt(220, ""))))
+			made, err := n.operator.RouteVolumes(t.Context(), lineAt(220, client.AboveEllipsoid).Route)
+			require.NoError(t, err)
+			granted := file(t, n.operator, "f", plan(made.Volumes...))
+			repeated := file(t, n.operator, "f", lineAt(220, ""))
+			repeated.Choice, repeated.Arrivals = nil, nil // Only a route has them.
+			require.Equal(t, granted, repeated)
+			failure(t, http.StatusBadRequest, errOf(n.operator.Change(t.Context(), "f", granted.Token, lineAt(230, ""))))
+		})
 	}
-	require.Contains(t, failure(t, http.StatusBadRequest, errOf(n.operator.File(t.Context(), "f", lineAt(220, "")))).Message, "set above")
-	failure(t, http.StatusBadRequest, errOf(n.operator.Check(t.Context(), lineAt(220, ""))))
-	made, err := n.operator.RouteVolumes(t.Context(), lineAt(220, client.AboveEllipsoid).Route)
-	require.NoError(t, err)
-	granted := file(t, n.operator, "f", plan(made.Volumes...))
-	repeated := file(t, n.operator, "f", lineAt(220, ""))
-	require.Equal(t, granted.Token, repeated.Token)
-	require.Equal(t, granted.Volumes, repeated.Volumes)
-	failure(t, http.StatusBadRequest, errOf(n.operator.Change(t.Context(), "f", granted.Token, lineAt(230, ""))))
 }
 
 // The drone flies 60 m above ground that is 400 m above the sea, which is 17 m above the ellipsoid here.
