@@ -62,7 +62,7 @@ func (s *street) pads() func(round int) obstacle {
 					if err != nil {
 						return false, err
 					}
-					pads := slices.DeleteFunc(list.Pads, func(p client.Pad) bool { return p.Group == keptGroup }) // Those are the races'.
+					pads := slices.DeleteFunc(list.Pads, isRacedPad)
 					return len(pads) == 1 && pads[0].FloorM == pad.FloorM, nil
 				}},
 				{"its owner's dry run", func(ctx context.Context) (bool, error) {

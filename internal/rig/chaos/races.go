@@ -30,6 +30,14 @@ const (
 // keptPad is in the first provider's far polygon, well away from farPad.
 var keptPad = client.LngLat{-70.2, 30.2}
 
+// racedPads has the id of each pad that a race has tried to register. A pad whose removal failed outlasts its run.
+var racedPads sync.Map
+
+func isRacedPad(p client.Pad) bool {
+	_, is := racedPads.Load(p.ID)
+	return is
+}
+
 // race is one flight, of an operator that is not its provider.
 type race struct {
 	home          *provider
@@ -144,6 +152,7 @@ func (r race) acrossShift(ctx context.Context) (seen check.Race, err error) {
 
 // againstPad registers a pad for a group while the filing is on its way.
 func (r race) againstPad(ctx context.Context) (seen check.Race, err error) {
+	racedPads.Store(r.id, true)
 	defer func() { _ = r.desk.DeletePad(ctx, r.id) }()
 	v := r.first
 	v.Polygon, v.Circle = nil, &client.Circle{Center: keptPad, RadiusM: 30}
