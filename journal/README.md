@@ -345,3 +345,5 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [second-reading-after-6fd9596b](second-reading-after-6fd9596b.md) | A second reading of the fixes to backups, forks and the F3548 API | Record |
 | [weakened-promises](weakened-promises.md) | Promises that the manual had weakened | Record |
 | [trying-sources-and-signatures](trying-sources-and-signatures.md) | Attempts to break sources, signatures and repeats | Record |
+| [second-reading-after-34ed3f93](second-reading-after-34ed3f93.md) | The tests that had become looser, and which are restored | Record |
+| [cost-of-the-fixes-after-34ed3f93](cost-of-the-fixes-after-34ed3f93.md) | What those fixes cost at the peak, and which scripts needed another set-up | Record |
