@@ -25,6 +25,8 @@ The pure rule is that a report frees an unnamed place only if it was made after 
 
 So the rule has two exceptions, in which one device explains both reports. The second report is within 160 m of the first, or it is as late as the first and within 50 m/s of it. A report that is under 2 s late is trusted as before. What is left is in `docs/assumptions.md`.
 
+A third exception came after a regression: a `parked` that took under 3 s frees the place wherever it lies, since the drone is still down. The first tests missed that, because their reports took no time to come.
+
 ## The model
 
 `TestADroneKeepsItsSkyWhateverHappensToItsFlight` flies one drone with up to three sources, whose reports come late, twice and in any order. It stops, strays and outlasts its plan, while the flight is changed, shifted, cancelled, revoked and restored from snapshots. Each source's latest report from the air must refuse a rival, a punctual drone must get no alarm, and a shift must move no drone that is up.

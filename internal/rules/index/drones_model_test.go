@@ -81,6 +81,34 @@ func TestADroneKeepsItsSkyWhateverHappensToItsFlight(t *testing.T) {
 	})
 }
 
+// A lone device has a link of under 3 s, but holds up some reports for much longer. It falls silent once it has said `parked`.
+func TestAParkedDroneKeepsNoPlaceHoweverItsReportsCame(t *testing.T) {
+	t.Parallel()
+	effort.EachSeed(t, effort.Pick[uint64](20, 100, 2000), func(t *testing.T, seed uint64) {
+		const parksAt = 40
+		p, rng := newPool(t), rand.New(rand.NewPCG(seed, 0))
+		var route []geo.Volume
+		for made := int64(0); made <= parksAt; made += 5 {
+			route = append(route, disc(1000+15*float64(parksAt-made), 1000, 90, (made-60)*second, (made+90)*second))
+		}
+		f := p.fly("a", flight("f", route...))
+		link, source := rng.Int64N(3*second), uint16(rng.IntN(2))
+		arrivals := map[int][]int{}
+		for made := range parksAt {
+			sent := min(made+oneOf(rng, 0, 0, 0, 6, 20), parksAt)
+			arrivals[sent] = append(arrivals[sent], made)
+		}
+		for now := range parksAt + 1 {
+			p.tick(int64(now)*second + link)
+			for _, made := range arrivals[now] {
+				p.tell(f, 1000+15*float64(parksAt-made), Report{Time: t0 + int64(made)*second, Source: source})
+			}
+		}
+		p.tell(f, 1000, Report{Time: t0 + parksAt*second, Source: source, Parked: true})
+		require.Empty(t, p.Get(f.ID).Places)
+	})
+}
+
 func newSortie(t *testing.T, seed uint64) *sortie {
 	s := &sortie{pool: newPool(t), rng: rand.New(rand.NewPCG(seed, 0)), isPunctual: seed%3 == 0}
 	s.track = s.drawTrack()

@@ -132,6 +132,18 @@ func (e *Entry) dueDownAt(present int64) int64 {
 	return min(end, present+longestFlight)
 }
 
+// dueDownWith is dueDownAt for a flight that is given a new plan. A plan that puts the whole flight off until after the old
+// plan's end is excused nothing, so its own end counts from then on.
+func (e *Entry) dueDownWith(next *geo.Plan, present int64) int64 {
+	due := e.dueDownAt(present)
+	_, wasToEnd := e.Plan.Span()
+	start, end := next.Span()
+	if isPutOff := start > max(wasToEnd, present+2*ClockLead); isPutOff && due != 0 {
+		return min(end, start+longestFlight)
+	}
+	return due
+}
+
 // WasChangedInAir reports whether any plan of a flight was granted while its drone may have been up. Pool version 6 did not say.
 func (e *Entry) WasChangedInAir() bool { return e.dueDown != 0 }
 

@@ -153,3 +153,24 @@ func TestAnActivatedFlightGainsNoGroupsPad(t *testing.T) {
 	require.False(t, isRefused(pad(0, minute)), "it may land where it is")
 	require.True(t, isRefused(pad(24*hour, 25*hour)))
 }
+
+func TestAPostponedFlightIsDueDownByItsNewPlan(t *testing.T) {
+	for _, byShift := range []bool{false, true} {
+		p := newPool(t)
+		trip := func(at int64) []geo.Volume {
+			return []geo.Volume{disc(4000, 1000, 30, at, at+5*minute), pad(at+5*minute, at+6*minute)}
+		}
+		f := p.fly("b", flight("f", trip(-minute)...))
+		require.True(t, p.grants("b", f, trip(0)...))
+		if byShift {
+			parked, _ := p.Judge(p.Get(f.ID), Report{Point: at(4000, 1000), Time: p.Present(), OnGround: true, Parked: true})
+			p.must(Done, "b", parked)
+			require.Equal(t, Done, p.must(Done, "b", p.shift(5*hour, p.Get(f.ID))).Shifted[0].Outcome)
+		} else {
+			require.True(t, p.grants("b", f, trip(5*hour)...))
+		}
+		p.putPad(Created, "a", padAt("hub", 1000, 1000))
+		p.tick(5*hour + 2*minute)
+		require.True(t, p.grants("b", f, trip(5*hour+2*minute)...), "it may land late, after a shift: %t", byShift)
+	}
+}

@@ -15,7 +15,7 @@ import (
 // or the believed one: it frees no other kind of place, lifts no alarm, and ends no silence.
 
 const (
-	// A source keeps its maxUnvouched places with the latest dates, and a flight the last allUnvouched to be logged.
+	// A source keeps its maxUnvouched latest places, and a flight the last allUnvouched to be logged.
 	maxUnvouched, allUnvouched = 2, 8
 	// maxReplacedBetween is how many replaced passes a flight knows beside its first and last.
 	maxReplacedBetween = 14
@@ -91,7 +91,10 @@ func (ps Places) withFewUnvouched(d Device) Places {
 	var gone *Place
 	all := ps.without(func(p *Place) bool { return !p.unvouched })
 	if own := all.of(d); len(own) > maxUnvouched {
-		gone = slices.MinFunc(own, func(a, b *Place) int { return cmp.Compare(a.Dated, b.Dated) })
+		byDate := slices.SortedStableFunc(slices.Values(own), func(a, b *Place) int { return cmp.Compare(a.Dated, b.Dated) })
+		if gone = byDate[0]; gone.mayBeAheadOf(byDate[1]) { // It may be from a second device, whose clock is slow.
+			gone = byDate[1]
+		}
 	} else if len(all) > allUnvouched {
 		gone = all[0]
 	}

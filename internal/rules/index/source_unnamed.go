@@ -14,9 +14,12 @@ const unnamedDevice Device = 1
 // sameSpotM holds the rounding of two Fixes of one position.
 const sameSpotM = 2 * coarseErrorM
 
+// lastCame is when the last report that the place stands for came, if it was as late as the first.
+func (p *Place) lastCame() int64 { return p.Through + p.late }
+
 // mayBeAheadOf reports whether the place may have the drone's later position, although another has the later date.
 func (p *Place) mayBeAheadOf(other *Place) bool {
-	if !p.unnamed || p.late <= paceSlack || other.Dated+paceSlack > p.Through+p.late {
+	if !p.unnamed || p.late <= paceSlack || other.Dated+paceSlack > p.lastCame() {
 		return false
 	}
 	apartM := geo.DistanceM(p.Point(), other.Point())
@@ -28,5 +31,11 @@ func (p *Place) mayBeAheadOf(other *Place) bool {
 
 // frees reports whether the report frees a place, when it comes at a time.
 func (c *Sight) frees(p *Place, present int64) bool {
-	return p.freedBy(c.word()) && !p.mayBeAheadOf(&Place{Fix: c.Fix, Dated: c.Dated, Course: c.Course, late: max(0, present-c.Dated)})
+	switch {
+	case !p.freedBy(c.word()):
+		return false
+	case c.Parked && p.lastCame() < c.Dated+parkedFor: // The drone was still down when the last report for the place came.
+		return true
+	}
+	return !p.mayBeAheadOf(&Place{Fix: c.Fix, Dated: c.Dated, Course: c.Course, late: max(0, present-c.Dated)})
 }
