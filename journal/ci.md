@@ -123,3 +123,7 @@ Two submissions were refused for one test each. One had never run with `-short`,
 ## A power cut before the load was set up
 
 `TestChaosWithAPowerCutDuringARetirement` failed once at a load of about 200, with "subscribe at corvid: connection refused". Its script began 4 s after the fault run had, and on that machine the run was still subscribing when the power was cut. The script now also waits until the run says that it is set up.
+
+## A deadline that the build used up
+
+The first thing that the quick run's repeats found was `TestBenchNeighboursFailNobody`, which failed with "context deadline exceeded" and no output, after 194 s. It made its deadline and then asked for the program, whose build took longer than that on a starved machine. Ten other calls have their arguments in the same order, so the deadline now starts after the build.

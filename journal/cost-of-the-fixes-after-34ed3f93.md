@@ -4,9 +4,23 @@ Many of the fixes lie on the path of a filing, a query or a report: a digest of 
 
 Each comparison ran `airpact bench peak --duration 45s` on a fresh machine of 32 cores, with the two builds in turn and a new seed for each pair. Every answer was checked. No run was void, none was wrong, and no request failed.
 
+## With a round trip of 30 ms
+
+| | 34ed3f93 | 3a725628 |
+|---|---|---|
+| Clearance p99, ms | 65.8, 59.7, 59.5 | 57.8, 59.7, 59.2 |
+| An ordinary filing's median, ms | 51.8, 51.2, 51.2 | 51.2, 51.4, 51.4 |
+| Its p99, ms | 63.0, 57.4, 57.3 | 57.8, 58.1, 58.3 |
+| Query p99, ms | 44.3, 40.3, 40.5 | 40.8, 40.7, 41.0 |
+| Report p99, ms | 54.3, 53.0, 52.9 | 53.1, 53.2, 53.3 |
+| Cores | 12.9, 11.6, 11.7 | 12.2, 12.3, 12.4 |
+| Largest node, MB | 449, 475, 477 | 499, 468, 508 |
+
+The host held back the earlier build's first run. In the other two pairs, the fixes cost 0.2 ms at the median, up to 1 ms at an ordinary filing's p99, and about 0.7 cores. We have not found which fix takes those.
+
 ## With no delay between providers
 
-This shows the cost in processors most plainly. The later build, 5c0216e4, had most of the fixes, but not those to ways out and forks, or the write before a report's answer.
+The later build, 5c0216e4, had most of the fixes, but not those to ways out and forks, or the write before a report's answer.
 
 | | 34ed3f93 | 5c0216e4 |
 |---|---|---|

@@ -8,6 +8,6 @@
 
 **Cause,** from reading alone. A node stops offering once `Entry.IsLeaving` knows the closure, and the index records that only for a change that was judged as a way out. This landing probably enlarges no overlap, so it is granted as a plain change, and nothing is recorded.
 
-**Fix.** None has been tried. The node knows the way that was taken and whether a closure is newer than it, so it could withhold the offer by that. Then give the odd rounds of `exitRound` plain volumes, and demand a landing.
+**Fix.** None has been tried. The node knows the way that was taken and whether a closure is newer than it, so it could withhold the offer by that. Then give the odd rounds of `exitRound` plain volumes, and demand a landing, as [this patch](../plain-volumes-in-the-fault-run.patch) does.
 
 **Test.** `api.TestKnownIssueADroneThatIsLandingIsOfferedAnotherLanding`.

@@ -46,7 +46,10 @@ func binary(t testing.TB) string {
 }
 
 func patient(t testing.TB) context.Context {
-	machine.take(t) // The wait for a slot must not use up the patience.
+	machine.take(t) // Neither the wait for a slot nor the program's build may use up the patience.
+	if !testing.Short() {
+		_, _ = build() // binary reports a failure.
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
