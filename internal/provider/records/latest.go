@@ -88,6 +88,13 @@ func (l *Latest) learn(d latestDraft, losses uint64) {
 	}
 }
 
+// LastDraftLacksRoutes reports whether a flight's latest draft is known to be of the version in force, and to have no routes.
+// That draft may be a repeat's.
+func (l *Latest) LastDraftLacksRoutes(e *index.Entry) bool {
+	d, _, _ := l.get(e.ID)
+	return d.ID == e.ID && d.Fingerprint == e.Fingerprint && !d.hasRoutes
+}
+
 // LacksRoutes reports whether the attempt that made a version of a flight is known to have saved no routes.
 func (l *Latest) LacksRoutes(e *index.Entry) bool {
 	d, _, _ := l.get(e.ID)
