@@ -130,5 +130,6 @@ func addRolling(l *Load, t Target) {
 var troubles = map[string]func(*Load, Target){
 	"slow": addSlowLinks, "starved": addStarving, "frozen": addFreezes, "rolling": addRolling, "empty": addEmptyReturn,
 	"zone": addZoneLoss, "frozen-node": addFrozenNodes,
+	"slow-mirror": stalling("mirror"), "slow-seat": stalling("seat"), "slow-leader": stalling("leader"),
 	"handshakes": addHandshakes, "restart": func(l *Load, t Target) { l.addRestarts(t.Local) },
 }
