@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,6 +59,10 @@ func benchOutput(t *testing.T, args ...string) ([]byte, error) {
 	require.Empty(t, pool.PanicIn(said.Bytes()))
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s\n%s", err, &said, output)
+	}
+	if waits, _, isOne := bytes.Cut(output, []byte(`"check":`)); isOne && output[0] == '{' {
+		beforeJudging, _, _ := strings.Cut(said.String(), "checked every answer")
+		require.Contains(t, beforeJudging, string(waits)+`"check":null}`)
 	}
 	return output, nil
 }

@@ -99,10 +99,10 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 	if resume(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	result := summarize(config, target.Providers, m)
+	result := target.announce(config, m)
 	result.Check = l.history.judge(ctx, l.intents)
 	if target.Local == nil && !target.Keep {
-		l.tidyOrSay(ctx, m)
+		l.tidyOrSay(ctx, result)
 	}
 	return result, nil
 }

@@ -12,12 +12,10 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/airpact/airpact/internal/rig/check"
 )
 
 // partsFormat is the version of what the parts of a run say to each other.
-const partsFormat = 4
+const partsFormat = 5
 
 // meeting joins the load machines of one run. It goes in rounds: each part
 // hands something to the first part's table, and waits until all have.
@@ -249,23 +247,25 @@ func (m *meeting) commonTime(ctx context.Context, round string) (time.Time, erro
 	return time.Now().Add(time.Until(own.At.Add(m.ahead + 500*time.Millisecond))), nil
 }
 
-type partResult struct {
-	Measurement *measurement
-	Report      *check.Report
-}
-
-// gather adds the other parts' results to the first part's.
-func (m *meeting) gather(ctx context.Context, own *partResult) error {
+// gather hands own to a round. At the first part, it then calls add with what each of the others handed in.
+func gather[T any](ctx context.Context, m *meeting, round string, own T, add func(other T)) error {
 	if m.parts == 1 {
 		return nil
 	}
-	all, err := exchange(ctx, m, "results", *own, m.part == 0)
+	all, err := exchange(ctx, m, round, own, m.part == 0)
 	if err != nil || m.part > 0 {
 		return err
 	}
+	m.table.forget(round)
 	for _, other := range all[1:] {
-		own.Measurement.merge(other.Measurement)
-		own.Report.Add(other.Report)
+		add(other)
 	}
 	return nil
+}
+
+// forget frees a round that no part will ask for again.
+func (t *table) forget(round string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.rounds, round)
 }

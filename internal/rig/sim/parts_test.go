@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -52,7 +53,10 @@ func runParts(t *testing.T, do func(Config, *meeting) error) error {
 
 func TestPartsShareTermsAndMergeResults(t *testing.T) {
 	var agreed [3]terms
-	var results [3]partResult
+	var results [3]struct {
+		Measurement *measurement
+		Report      *check.Report
+	}
 	require.NoError(t, runParts(t, func(config Config, m *meeting) (err error) {
 		if agreed[config.Part], err = m.agree(t.Context(), config, newTerms(config)); err != nil {
 			return err
@@ -65,7 +69,9 @@ func TestPartsShareTermsAndMergeResults(t *testing.T) {
 		if own.Report = (&check.Report{Queries: 1}); config.Part == 2 {
 			own.Report.Broken = map[check.Rule]int{"planted": 1}
 		}
-		return m.gather(t.Context(), own)
+		return errors.Join(
+			gather(t.Context(), m, "measurements", own.Measurement, own.Measurement.merge),
+			gather(t.Context(), m, "verdicts", own.Report, own.Report.Add))
 	}))
 	require.Equal(t, agreed[0].RunID, agreed[2].RunID)
 	whole := summarize(NewConfig("peak", 1, 1, time.Second), make([]client.PoolProvider, 1), results[0].Measurement)

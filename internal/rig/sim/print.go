@@ -10,7 +10,7 @@ import (
 	"github.com/airpact/airpact/internal/rig/sim/meter"
 )
 
-// Print writes the result for people. JSON has more: each node, and each second.
+// Print writes the result for people, all but its verdict. JSON has more: each node, and each second.
 func (r *Result) Print(w io.Writer) {
 	sayf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
 	sayf("%s at scale %g, seed %d, %v, with the %s client\n", r.Scenario, r.Scale, r.Seed, r.Duration, r.Client)
@@ -66,9 +66,6 @@ func (r *Result) Print(w io.Writer) {
 			longest = max(longest, g.Max)
 		}
 		sayf("lost or slowed %v; at the other providers, the longest wait was %v ms and %d requests failed", r.Lost, longest, r.Failed)
-	}
-	if r.Check != nil {
-		sayf("%v", r.Check)
 	}
 	sayf("clearance p99 %v ms in the worst class, query p99 %v ms, %d failed", r.ClearanceP99, r.QueryP99, r.Failed)
 	if r.Void {
