@@ -41,6 +41,9 @@ func takePlace(dir string, config *Config) error {
 		return err
 	case place.Name != config.Name:
 		return fmt.Errorf("%s in %s is for %s, and this node is %s", PlaceFile, dir, place.Name, config.Name)
+	case place.Zone == "" && config.Zone != "": // The old name could be false here, and with none the seats would not spread.
+		return fmt.Errorf(`%s was in zone %s, and its move names none: set "zone" in %s, or delete it from %s`,
+			config.Name, config.Zone, within(dir, PlaceFile), within(dir, ConfigFile))
 	}
 	if place.Charter != nil {
 		if err := renewCharter(dir, place.Charter); err != nil {

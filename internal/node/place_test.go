@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestAPlaceChangesOnlyTheAddressesAndNeverPutsBackAnOlderCharter(t *testing.T) {
@@ -29,9 +27,11 @@ func TestAPlaceChangesOnlyTheAddressesAndNeverPutsBackAnOlderCharter(t *testing.
 	require.ErrorContains(t, takePlace(dir, config), "is for a2")
 }
 
-func TestKnownIssueAMoveErasesAZoneThatOnlyTheMachineKnows(t *testing.T) {
+func TestAMoveNeitherErasesNorKeepsAZoneThatOnlyTheMachineKnows(t *testing.T) {
 	dir, config := t.TempDir(), &Config{Format: ConfigFormat, Name: "a1", Zone: "north"}
 	require.NoError(t, WriteJSON(within(dir, PlaceFile), Place{Name: "a1", ListenAPI: ":9"}))
-	err := takePlace(dir, config)
-	known.Issue(t, err != nil || config.Zone != "", "the node has no zone, and nothing says so")
+	require.ErrorContains(t, takePlace(dir, config), "was in zone north")
+	require.NoError(t, WriteJSON(within(dir, PlaceFile), Place{Name: "a1", ListenAPI: ":9", Zone: "south"}))
+	require.NoError(t, takePlace(dir, config))
+	require.Equal(t, "south", config.Zone)
 }

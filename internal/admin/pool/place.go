@@ -52,6 +52,14 @@ func (p Place) check() error {
 	return ledger.CheckZone(p.Zone)
 }
 
+// checkMoveFrom refuses a move out of a zone to none, since the old name could be false at the new place.
+func (p Place) checkMoveFrom(zone string) error {
+	if p.Zone == "" && zone != "" {
+		return fmt.Errorf("%s is in zone %s: say which zone it moves to, as in %s=HOST:PORT@%s", p.Name, zone, p.Name, zone)
+	}
+	return nil
+}
+
 func (p Place) listing(key ed25519.PublicKey) charter.Node {
 	scheme := "https://"
 	if p.TLSCert == "" && !p.needsTLS() {
@@ -80,6 +88,12 @@ func (p Place) configure(dir string, config *node.Config) (known client.PoolNode
 
 // MoveNodes gives nodes new addresses, in the charter and then in their folders here.
 func (m *Member) MoveNodes(ctx context.Context, places []Place) error {
+	zones := zonesHeard(ctx, m.Describe()) // A zone may have been set on the node's machine.
+	for _, place := range places {
+		if err := place.checkMoveFrom(zones[place.Name]); err != nil {
+			return err
+		}
+	}
 	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error { return m.relist(u, places) })
 	if err != nil {
 		return err
@@ -156,8 +170,8 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 		if _, err := node.ListedKey(filepath.Join(m.NodeDir(place.Name), node.KeyFile), u.Nodes[at].Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("renew this copy of the node's folder: %w", err)
 		}
-		if place.Zone == "" && config.Zone != "" { // Its old name could be false at the new place.
-			return fmt.Errorf("%s is in zone %s: say which zone it moves to, as in %s=HOST:PORT@%s", place.Name, config.Zone, place.Name, config.Zone)
+		if err := place.checkMoveFrom(config.Zone); err != nil {
+			return err
 		}
 		generated := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == place.Name && n.Certificate != "" })
 		if place.TLSCert == "" && !generated {

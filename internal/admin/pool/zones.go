@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -72,18 +73,36 @@ func AwaitRest(ctx context.Context, providers []client.PoolProvider) bool {
 }
 
 func isSpreading(ctx context.Context, p client.PoolProvider) bool {
+	return slices.ContainsFunc(statusesOf(ctx, p, time.Second), func(status *client.Status) bool { return status.Index.Spreading })
+}
+
+// zonesHeard returns the zone that each of a provider's nodes names, if it answers.
+func zonesHeard(ctx context.Context, p client.PoolProvider) map[string]string {
+	zones := map[string]string{}
+	for _, status := range statusesOf(ctx, p, 10*time.Second) {
+		zones[status.Node] = status.Zone
+	}
+	return zones
+}
+
+// statusesOf returns those of a provider's nodes that answer in time.
+func statusesOf(ctx context.Context, p client.PoolProvider, patience time.Duration) []*client.Status {
 	c, err := client.New(client.Config{URLs: p.URLs(), TLS: p.TLS(), NoRetry: true})
 	if err != nil {
-		return false
+		return nil
 	}
 	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	statuses := make([]*client.Status, len(p.Nodes))
+	var asking sync.WaitGroup
 	for i := range p.Nodes {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		status, err := c.At(i).Status(ctx)
-		cancel()
-		if err == nil && status.Index.Spreading {
-			return true
-		}
+		asking.Go(func() {
+			if status, err := c.At(i).Status(ctx); err == nil {
+				statuses[i] = status
+			}
+		})
 	}
-	return false
+	asking.Wait()
+	return slices.DeleteFunc(statuses, func(status *client.Status) bool { return status == nil })
 }

@@ -64,3 +64,17 @@ func TestANodeThatMovesKeepsTheSettingsThatOnlyItsMachineHad(t *testing.T) {
 		require.NoFileExists(t, filepath.Join(n.Dir, node.PlaceFile))
 	}
 }
+
+func TestAMoveIsRefusedIfItWouldEraseAZoneThatOnlyTheMachineKnows(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1]})
+	moved, office := p.Nodes[0], filepath.Join(t.TempDir(), "office")
+	require.NoError(t, os.CopyFS(office, os.DirFS(filepath.Dir(moved.Dir))))
+	config, err := node.ReadConfig(moved.Dir)
+	require.NoError(t, err)
+	config.Zone = "north"
+	require.NoError(t, config.Write(moved.Dir))
+	require.NoError(t, p.Start(patient(t)))
+	refused(t, "is in zone north", "charter", "move-node", "--dir", office, newPlace(t, moved.Name))
+}
