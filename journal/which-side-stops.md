@@ -37,6 +37,8 @@ The wait was meant only to spare one side, and turned out to be needed. Two succ
 
 The model takes that wait to be long enough, and takes no honest provider to crash after the split. It leaves out splits with one honest provider on each side, where neither has forfeited.
 
+The model first had no addresses, and so missed [a successor that moves](bugs/moved-successor-yields-to-a-stale-pool.md). One side did stop, but it was the wrong one. It now also demands that a pool which lists two founders is the one to stop. That fails in all 36 such splits unless a visit shows the notices.
+
 ## What remains
 
 - **One word against one.** Two lone successors each hear just what a liar could say: `TestKnownIssueTwoLoneSuccessorsBothGoOn`. No rule that counts words can stop one. Where the sides share a liar, its signature on both could prove the split. That was not built, and neither was the proof that would spare [a pool of three that has forfeited](bugs/fork-that-removes-its-other-side.md) from one removed liar.

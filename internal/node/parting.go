@@ -132,10 +132,11 @@ func (p *parting) hasForfeited() bool { return p.removal.get().ForfeitedAt != 0 
 func (p *parting) witnesses(ctx context.Context) []string {
 	earlier := p.rounds
 	p.rounds = 0
-	own, err := p.fresh(ctx)
-	if err != nil {
+	own, stale := p.fresh(ctx)
+	if own == nil {
 		return nil
 	}
+	// A visit shows this node's notices. A successor that has no majority still has drones in the air, so it visits too.
 	asked, removed := p.whomToAsk(own)
 	heard := make([]*testimony, len(asked))
 	var asking sync.WaitGroup
@@ -143,6 +144,9 @@ func (p *parting) witnesses(ctx context.Context) []string {
 		asking.Go(func() { heard[i] = p.wordOfAStranger(ctx, provider, own) })
 	}
 	asking.Wait()
+	if stale != nil {
+		return nil
+	}
 	var by []string
 	isPatient := false
 	for i, word := range heard {
@@ -183,7 +187,7 @@ func (word *testimony) stopsBefore(own *charter.Charter) bool {
 	}
 	mine := idsOf(own)
 	shared := slices.DeleteFunc(slices.Clone(mine), func(id string) bool { return !slices.Contains(word.members, id) })
-	if len(shared) > 1 { // It still dials this pool's founders, and will meet their notices.
+	if len(shared) > 1 { // It still lists this pool's founders, so their notices will stop it.
 		return true
 	}
 	isSmaller := cmp.Or(len(word.members)-len(mine), slices.Compare(mine, word.members)) < 0

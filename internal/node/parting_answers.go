@@ -14,7 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// freshRead returns the log's charter, once that shows all that was acknowledged before the call.
+// freshRead returns the log's charter, once that shows all that was acknowledged before the call. With an error it is stale, or nil.
 type freshRead func(context.Context) (*charter.Charter, error)
 
 // descent follows the list of providers in an answer, as a second JSON value. Earlier releases neither send nor read it.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -24,10 +26,12 @@ type lineage struct {
 	t       *testing.T
 	signers map[string]string // the name of each provider's present key, if that is not its id
 	dirs    map[string]string
+	stale   error // of every read
+	visits  atomic.Int32
 }
 
 func lineageOf(t *testing.T, c *charter.Charter) *lineage {
-	l := &lineage{c, t, map[string]string{}, map[string]string{}}
+	l := &lineage{Charter: c, t: t, signers: map[string]string{}, dirs: map[string]string{}}
 	for _, id := range idsOf(c) {
 		l.signers[id], l.dirs[id] = id, t.TempDir()
 	}
@@ -64,13 +68,14 @@ func (l *lineage) succeeded(ids string, hasForfeited bool) *lineage {
 	return l
 }
 
-func (l *lineage) fresh(context.Context) (*charter.Charter, error) { return l.Charter, nil }
+func (l *lineage) fresh(context.Context) (*charter.Charter, error) { return l.Charter, l.stale }
 
 // hears says on whose word, and in which round, a node of l stops while some providers answer from another pool.
 func (l *lineage) hears(other *lineage, answering string) (verdict string) {
 	p := &parting{removal: &removalNote{}, fresh: l.fresh}
 	p.removal.known.Store(&removal{})
 	p.visit = func(ctx context.Context, to mesh.Peer) (net.Conn, ed25519.PublicKey, error) {
+		l.visits.Add(1)
 		if !strings.Contains(answering, to.Provider) {
 			return nil, nil, net.ErrClosed
 		}
@@ -101,6 +106,14 @@ func TestASuccessorStopsOnTheWordOfTwoProvidersThatItLeftBehind(t *testing.T) {
 
 	old.dirs["a"] = old.dirs["b"]
 	require.Empty(t, successor.hears(old, "a b"), "nothing leads to the key at a's address")
+}
+
+func TestASuccessorWithNoMajorityShowsItsNoticesAndHeedsNoAnswer(t *testing.T) {
+	all := amendedBy(t, "e").last()
+	successor, old := lineageOf(t, all).succeeded("d e", false), lineageOf(t, all)
+	successor.stale = replica.ErrNoMajority
+	require.Empty(t, successor.hears(old, "a b c"))
+	require.EqualValues(t, 3*patientRounds, successor.visits.Load())
 }
 
 func TestOfTwoSuccessorsTheSmallerStopsFirst(t *testing.T) {

@@ -3,8 +3,9 @@ package node
 // This file stops an old node that meets its pool's successor.
 //
 // A provider that founds a successor signs a notice with its old key, just before it destroys that.
-// Its nodes show the notice to whoever dials them, with those of the other founders. A node stops for good on the
-// notice of its own provider, or of two others. The successor's nodes never do, because their charter has none of the old keys.
+// Its nodes show the notice, with those of the other founders, to whoever dials them and to each node that they visit.
+// So either side may move its nodes. A node stops for good on the notice of its own provider, or of two others.
+// The successor's nodes never do, because their charter has none of the old keys.
 //
 // One rival's notice stops nothing, since a liar can sign one at any time. So 'successor found' refuses
 // a lone founder whose old pool could return, until its administrator vouches that it will not.

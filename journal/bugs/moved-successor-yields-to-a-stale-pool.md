@@ -6,4 +6,10 @@
 
 **Cause.** Notices are shown only to whoever dials a successor, and the old nodes dial addresses that it has left. The successor reaches them, waits for a stop that cannot come, and then stops itself. In 34ed3f93 both pools went on, and the rival was cleared too.
 
-**Open.** The runbook no longer says to keep a side that has only just come back. The fix that is yet to be tried is for a successor to show its notices on each visit.
+**Fix.** A node heeds the notices of an outsider that visits it. No message changed: a visitor already showed them, in the certificate of its handshake, and the other end threw them away. A successor with no majority used to make no visits, though its drones still fly. It now makes them, and heeds no answer.
+
+**Cost.** Whoever knows a pool's first keys can make a node check up to 33 signatures for each provider with one handshake. One goroutine does that, and visitors may fill only half of its queue.
+
+**Left.** Visits are 3 s apart, so a stale pool can clear flights for that long before it stops. If both sides have moved all their nodes, neither finds the other.
+
+**Tests.** `e2e.TestASuccessorThatHasMovedStopsTheStalePoolThatReturns`, `node.TestASuccessorWithNoMajorityShowsItsNoticesAndHeedsNoAnswer`, and `splits.TestASuccessorThatHasMovedStillStopsItsOldPool` in the model.

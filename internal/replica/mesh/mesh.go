@@ -74,7 +74,7 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Listener net.Listener // plain TCP; the mesh closes it
 	Logger   *slog.Logger // nil discards
-	Notices  [][]byte     // shown to whoever dials, oldest first; each is an Ed25519 signature
+	Notices  [][]byte     // shown in every handshake, oldest first; each is an Ed25519 signature
 	Origin   Origin       // an outsider must name the same
 }
 

@@ -1,7 +1,7 @@
 package mesh
 
 // This file carries notices to nodes whose keys are not accepted. They travel in the certificate, which a dialler
-// sees before it is turned away. The last is the subject's key id, and any earlier ones make up the authority's.
+// sees before it is turned away, and which a visitor shows. The last is the subject's key id, and any earlier ones make up the authority's.
 
 import (
 	"crypto/ed25519"
@@ -26,7 +26,7 @@ func noticesIn(c *x509.Certificate) [][]byte {
 	return append(slices.Collect(slices.Chunk(earlier, ed25519.SignatureSize)), c.SubjectKeyId)
 }
 
-// Notice is what a node showed at the address of one of Provider's. Nothing vouches for it.
+// Notice is what a node showed at the address of one of Provider's, or what a visitor showed if that is empty. Nothing vouches for it.
 type Notice struct {
 	Provider string
 	Texts    [][]byte
@@ -43,16 +43,27 @@ func (m *Mesh) ShowNotices(notices [][]byte) error {
 	return err
 }
 
-// Notices yields those of the nodes that this one dials.
+// Notices yields those of the nodes that this one dials, and of outsiders that visit it.
 // One that nobody is waiting for is dropped, and the next dial finds it again.
 func (m *Mesh) Notices() <-chan Notice { return m.notices }
 
 func (l *link) passOn(texts [][]byte, fromPeer bool) {
-	if len(texts) == 0 {
+	l.mesh.passOn(Notice{l.peer.Provider, texts, fromPeer})
+}
+
+// passOnVisitors gives visitors half of the queue, since anybody can visit at any rate.
+func (m *Mesh) passOnVisitors(shown *x509.Certificate) {
+	if len(m.notices) < cap(m.notices)/2 {
+		m.passOn(Notice{Texts: noticesIn(shown)})
+	}
+}
+
+func (m *Mesh) passOn(notice Notice) {
+	if len(notice.Texts) == 0 {
 		return
 	}
 	select {
-	case l.mesh.notices <- Notice{l.peer.Provider, texts, fromPeer}:
+	case m.notices <- notice:
 	default:
 	}
 }

@@ -4,7 +4,7 @@ package mesh
 //
 // Either side may have replaced all its keys, so an outsider is known only by Config.Origin. That is no secret
 // and proves nothing: it keeps out passers-by, and other pools. An outsider has no link, so none of its messages is read.
-// All that it can do is open a stream on the Parting channel, which counts as a handshake until it ends.
+// All that it can do is show its notices, and open a stream on the Parting channel, which counts as a handshake until it ends.
 
 import (
 	"context"
@@ -45,6 +45,7 @@ func (m *Mesh) serveOutsider(ctx context.Context, c *tls.Conn, purpose byte) {
 		m.drops[dropHandshake].Add(1)
 		return
 	}
+	m.passOnVisitors(c.ConnectionState().PeerCertificates[0])
 	h := m.networks[Parting].handlers.Load()
 	if h == nil || h.onStream == nil {
 		m.drops[dropNoListener].Add(1)

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"io"
 	"net"
 	"testing"
@@ -62,4 +64,21 @@ func TestAVisitLearnsTheKeyOfWhoeverAnswers(t *testing.T) {
 		require.Equal(t, a.peer.Key, key)
 		a.SetPeers([]Peer{removed.peer}, 0)
 	}
+}
+
+func TestAVisitorShowsItsNoticesAndLeavesRoomForThoseOfNodesThatAreDialled(t *testing.T) {
+	a, visitor := withOutsider(t)
+	shown := [][]byte{bytes.Repeat([]byte{1}, ed25519.SignatureSize), bytes.Repeat([]byte{2}, ed25519.SignatureSize)}
+	passerBy := newTestNode(t, "b-1")
+	passerBy.config.Origin[0]++
+	require.NoError(t, passerBy.ShowNotices(shown))
+	greeting(t, passerBy, a, byte(Parting))
+	require.Empty(t, a.Notices())
+
+	require.NoError(t, visitor.ShowNotices(shown))
+	for range cap(a.Notices()) {
+		greeting(t, visitor, a, byte(Parting))
+	}
+	require.Len(t, a.Notices(), cap(a.Notices())/2)
+	require.Equal(t, Notice{Texts: shown}, <-a.Notices())
 }

@@ -101,3 +101,29 @@ func TestOfTwoSuccessorsToAForkOnlyOneStops(t *testing.T) {
 		require.Equal(t, client.Certified, file(t, nodeClient(t, n).WithCertified(), 2+i).Assurance)
 	}
 }
+
+// The old nodes dial only addresses that the successor has left.
+func TestASuccessorThatHasMovedStopsTheStalePoolThatReturns(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1})
+	two, old := p.Nodes[:2], p.Nodes[2:]
+	file(t, nodeClient(t, two[0]), 0)
+	for _, n := range p.Nodes {
+		n.Stop()
+	}
+	foundSuccessor(t, foldersOf(two)...)
+	boot(t, two...)
+	for i, dir := range foldersOf(two) {
+		airpact(t, "charter", "move-node", "--dir", dir, newPlace(t, two[i].Name))
+		two[i].Stop()
+		require.NoError(t, two[i].Start())
+		file(t, operator(t, memberOf(t, dir)), 1+i)
+	}
+	for _, n := range old {
+		requireStops(t, n)
+	}
+	for i, dir := range foldersOf(two) {
+		file(t, operator(t, memberOf(t, dir)), 3+i)
+	}
+}

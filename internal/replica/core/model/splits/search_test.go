@@ -27,12 +27,12 @@ func (s set) subsets() iter.Seq[set] {
 
 // rules are the parts of the design. Each test but the first takes one away, or adds one that was rejected.
 type rules struct {
-	successorsAsk, carryRemoved, followKeys, patience bool
+	successorsAsk, carryRemoved, followKeys, patience, visitsShowNotices bool
 	// oneWordStopsASuccessor lends a successor the exceptions of a pool that has forfeited.
 	oneWordStopsASuccessor bool
 }
 
-var built = rules{successorsAsk: true, carryRemoved: true, followKeys: true, patience: true}
+var built = rules{successorsAsk: true, carryRemoved: true, followKeys: true, patience: true, visitsShowNotices: true}
 
 type side struct {
 	members set
@@ -43,9 +43,15 @@ type side struct {
 	founders    set
 	hasNewKeys  bool
 	isSuccessor bool
+	// hasMoved says that the other side knows none of its addresses.
+	hasMoved bool
 }
 
 func (s side) runs(stopped set) bool { return 2*(s.members&^stopped).count() > s.members.count() }
+
+func (s side) heedsNoticesOf(other side) bool {
+	return !s.isSuccessor && (other.founders&s.members).count() > 1
+}
 
 // histories returns all that some providers can make of a pool while they are cut off.
 func histories(all, group set) (sides []side) {
@@ -111,12 +117,12 @@ type split struct {
 func (r rules) stoppers(s split, stopped set) (now, later set) {
 	for i, own := range s.sides {
 		other, running := s.sides[1-i], s.honest[i]&^stopped
-		isOld := !own.isSuccessor
-		if isOld && (other.founders&own.members).count() > 1 && s.honest[1-i]&^stopped != 0 {
+		isShown := !other.hasMoved || r.visitsShowNotices && r.asks(other)&running != 0
+		if own.heedsNoticesOf(other) && isShown && s.honest[1-i]&^stopped != 0 {
 			now |= running
 		}
 		by := s.honest[1-i] &^ stopped
-		if other.members&^own.members == 0 || other.hasNewKeys && !r.followKeys {
+		if other.members&^own.members == 0 || other.hasNewKeys && !r.followKeys || other.hasMoved {
 			by = 0
 		}
 		switch {
@@ -215,6 +221,29 @@ func (r rules) liarStopsASoundPool() bool {
 		}
 	}
 	return false
+}
+
+// yieldsAfterAMove counts the splits in which a successor that has moved does not stop a pool that its notices count in.
+func (r rules) yieldsAfterAMove() (yields, of int) {
+	for s := range splits {
+		if s.sides[1].hasMoved = true; s.sides[0].heedsNoticesOf(s.sides[1]) {
+			if now, _ := r.stoppers(s, 0); now != s.honest[0] {
+				yields++
+			}
+			of++
+		}
+	}
+	return yields, of
+}
+
+func TestASuccessorThatHasMovedStillStopsItsOldPool(t *testing.T) {
+	yields, of := built.yieldsAfterAMove()
+	require.Zero(t, yields)
+	r := built
+	r.visitsShowNotices = false
+	yields, _ = r.yieldsAfterAMove()
+	require.NotZero(t, yields)
+	t.Logf("if visits show no notices, it yields after %d of %d splits", yields, of)
 }
 
 func TestOneSideStopsAfterEverySplit(t *testing.T) {
