@@ -97,7 +97,7 @@ func (n *node) openMesh() error {
 func (n *node) openLog(name string, config replica.Config) (*replica.Replica, error) {
 	config.Node, config.Key, config.TrustDisk, config.Logger = n.config.Name, n.key, n.options.TrustDisk, n.log.With("log", name)
 	config.FS, config.OnSync, config.AcceptLoss = n.fs, n.syncs.Of(name), n.options.AcceptLoss
-	config.OneProgram, config.NewestAt = n.census.OneProgram, n.census.NewestAt
+	config.OneProgram, config.NewestAt, config.Stalls = n.census.OneProgram, n.census.NewestAt, n.stalls.Reading
 	r, err := replica.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open the %s: %w", name, err)

@@ -17,6 +17,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/airpact/airpact/internal/base/rawtcp"
+	"github.com/airpact/airpact/internal/base/stalls"
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/access"
@@ -82,6 +83,7 @@ type node struct {
 	now     func() time.Time
 	fs      vfs.FS // holds both logs and the book's cache
 	syncs   vitals.Syncs
+	stalls  *stalls.Watcher
 	stop    context.CancelCauseFunc
 	closers []func() // run last to first
 
@@ -185,9 +187,12 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 		go certificate.follow(ctx, log)
 	}
+	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx)) // The parts read it until they have closed.
+	defer stopWatching()
+	watcher := stalls.Watch(watching)
 	for foundsBook, diskFailed := false, false; ; {
 		n := &node{
-			foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs,
+			foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs, stalls: watcher,
 			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1), unsaved: unsaved{},
 		}
 		switch err := n.live(ctx); {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/airpact/airpact/internal/base/stalls"
 	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
@@ -107,6 +108,8 @@ type Config struct {
 	Blame string
 	// Zone names the machines that may all fail with this one, or is empty. Rivals spread their seats over zones.
 	Zone string
+	// Stalls, if set, returns what this process has lost to stalls. A node that keeps stalling hands its roles to steadier ones.
+	Stalls func() stalls.Reading
 	// Saved is the newest roster that is stored outside Dir, and so the one that this
 	// node's next start will know even if Dir is lost.
 	Saved *Roster

@@ -16,22 +16,22 @@ const slowAfter = 50 * time.Millisecond
 // A seat that stalls counts as slow for stallsFor, which outlasts any request that it has held up.
 const stallsFor = 5 * time.Second
 
-// stalls is what a node has seen of one node's silences, which may be its own.
-type stalls struct {
+// silences is what a node has seen of one node's silences, which may be its own.
+type silences struct {
 	// promptAt is the last beat at which the node was in touch, or zero if its silence would show nothing.
 	promptAt  time.Duration
 	slowUntil time.Duration
 }
 
-// beatStalls notes who has fallen silent with its connection whole. A node that has itself stalled blames nobody else.
-func (c *Core) beatStalls() {
-	own := &c.peers.ownStalls
+// beatSilences notes who has fallen silent with its connection whole. A node that has itself stalled blames nobody else.
+func (c *Core) beatSilences() {
+	own := &c.peers.ownSilences
 	stalled := own.promptAt != 0 && c.now-own.promptAt > c.timing.timeout
 	if own.promptAt = c.now; stalled {
 		own.slowUntil = c.now + stallsFor
 	}
 	for _, p := range c.peers.list {
-		switch s := &p.stalls; {
+		switch s := &p.silences; {
 		case stalled || !p.contact:
 			s.promptAt = 0
 		case c.alive(p):
@@ -44,9 +44,9 @@ func (c *Core) beatStalls() {
 
 func (c *Core) stalledLately(seat ledger.Seat) bool {
 	if p := c.peers.byName[seat.Node]; p != nil {
-		return c.now < p.stalls.slowUntil
+		return c.now < p.silences.slowUntil
 	}
-	return seat.Node == c.Notary.Node && c.now < c.peers.ownStalls.slowUntil
+	return seat.Node == c.Notary.Node && c.now < c.peers.ownSilences.slowUntil
 }
 
 // paceOf returns the round trip to a seat's node as this one times it, and that node's word of its last sync. Both are zero if it is not heard.

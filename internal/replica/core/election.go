@@ -48,6 +48,7 @@ type election struct {
 	votedFor      string
 	roleAt        time.Duration // when this node's role last changed
 	abstainUntil  time.Duration // it has resigned, and does not stand before this
+	steppedDownAt time.Duration // when it last resigned for its stalls
 	distrustUntil time.Duration // the leader is alive, but is treated as gone
 	quietUntil    time.Duration // this node was paused, so silence before this is not its peers' fault
 	endorsedAt    time.Duration
@@ -80,6 +81,7 @@ func (el *election) start() {
 func (el *election) beat() {
 	el.beatSlowness()
 	el.beatFitness()
+	el.beatStalling()
 	el.beatStranded()
 	el.beatElection()
 }
@@ -301,7 +303,7 @@ func (el *election) lostLeader() {
 func (el *election) rank() (ahead int) {
 	for _, p := range el.peers.contacts {
 		heard := el.now-p.heardAt < el.timing.timeout/2 // One that died with the leader still counts as alive.
-		stands := heard && p != el.leader && !p.status.GetLeaving() && !el.barred(p.party) && !el.slow(p)
+		stands := heard && p != el.leader && !p.status.GetLeaving() && !el.barred(p.party) && !el.slow(p) && !el.stallsLessThan(p)
 		if member := p.status.GetMember(); stands && member != 0 && member < el.member {
 			ahead++
 		}

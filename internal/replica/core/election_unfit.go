@@ -26,8 +26,10 @@ func (el *election) outdone() bool {
 	})
 }
 
-// standsAside lets a fitter seat have its turn first. It may be unable to win, so that is brief.
-func (el *election) standsAside() bool { return el.now-el.lostAt < 2*el.timing.timeout && el.outdone() }
+// standsAside lets a fitter or steadier seat have its turn first. It may be unable to win, so that is brief.
+func (el *election) standsAside() bool {
+	return el.now-el.lostAt < 2*el.timing.timeout && (el.outdone() || el.stallsAmongSteady())
+}
 
 func (el *election) beatFitness() {
 	if !el.leading() || !el.outdone() {

@@ -48,6 +48,8 @@ type Status struct {
 	ForfeitedAt uint64
 	// Slow lists the parties whose seats have slow disks or links, or have just stalled, which may include this node's own.
 	Slow []string
+	// Stalls says that its machine keeps stalling, and that it hears a majority of seats that are far steadier.
+	Stalls bool
 	// Outdated says that it has stopped at a gate, for lack of a newer program.
 	Outdated bool
 	// Holder says that the pool names this node of a book, so that a sibling can recover from it alone.
