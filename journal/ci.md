@@ -131,3 +131,11 @@ The first thing that the quick run's repeats found was `TestBenchNeighboursFailN
 ## The first run with one queue
 
 It took 42 minutes from an empty cache, so the aim of 25 was missed. The linter ended at 3 minutes, the builds at 5, and the last job with real pools at 22. The plain race job ended at 29. What is left is processor time. At 37 minutes the simulation had used 309 processor-minutes, and its run under the race detector 205, on a machine whose every thread was busy. They ended at 40 and 41 minutes. So the queue was not the longest lane, and the next step is a cheaper simulation, above all under the detector.
+
+## Fault runs on a crowded machine
+
+CI refused b2356c98 for two fault runs, which failed 50 s and 140 s into the round that they shared with eight other lanes. No answer was wrong. Both failed on answers that took 5.2 to 6 s, against the limit of 5, and in both the run's own process, which only sends, was held up for 1.1 and 1.3 s. A node gives up on a call after 4 s, so a machine that stands still for over a second breaks the limit whatever the node does. That machine was slower than ours: its build took 7.5 minutes against 4.5.
+
+In those first minutes the round linked some hundred test programs, built the installed program from an empty cache, and started ten pools, beside about a hundred busy threads of the idle class. We had trusted that class to starve nobody. It only orders threads within the guest, and does nothing about the host's time, fresh pages or the disk. Which of those held the process up is not known, since that machine is gone.
+
+The limit, seeds and loads are unchanged. The fault runs now have a round to themselves, as their page asks of anybody who runs them, and the simulation starts after it. To keep that round short, three of the scripted runs go at once, where they took 14 minutes in a row.
