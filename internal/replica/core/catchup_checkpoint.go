@@ -215,8 +215,8 @@ func (cu *catchUp) findSecondHistory(cert *wire.Certificate) {
 // Neither holds for an entry that is not applied yet, long forgotten, or on another branch.
 func (cu *catchUp) compare(cert *wire.Certificate) (match, conflict bool) {
 	for _, own := range cu.checkpoint.own {
-		if ledger.PointOf(own.Point) == ledger.PointOf(cert.GetPoint()) {
-			match = cu.Notary.Checkpoint(own) == cu.Notary.Checkpoint(cert)
+		if own.Point.GetIndex() == cert.GetPoint().GetIndex() && ledger.PointOf(own.Point) == ledger.PointOf(cert.GetPoint()) {
+			match = ledger.SameCheckpoint(own, cert)
 			return match, !match
 		}
 	}

@@ -8,6 +8,7 @@ package ledger
 // convict their signer of holding two histories.
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -22,6 +23,13 @@ func (n Notary) checkpointIn(certified bool, c *wire.Certificate) Statement {
 		kind = "certified checkpoint"
 	}
 	return n.statement(kind, []uint64{p.GetTerm(), p.GetIndex()}, p.GetChain(), c.GetMachineHash(), c.GetLedgerHash())
+}
+
+// SameCheckpoint reports whether two certificates make one statement, without hashing either.
+func SameCheckpoint(a, b *wire.Certificate) bool {
+	p, q := a.GetPoint(), b.GetPoint()
+	samePoint := p.GetTerm() == q.GetTerm() && p.GetIndex() == q.GetIndex() && bytes.Equal(p.GetChain(), q.GetChain())
+	return samePoint && bytes.Equal(a.GetMachineHash(), b.GetMachineHash()) && bytes.Equal(a.GetLedgerHash(), b.GetLedgerHash())
 }
 
 // Cosign signs a checkpoint as this node, which has or has not seen its entry certified.

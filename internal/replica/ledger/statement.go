@@ -18,8 +18,14 @@ type Notary struct {
 	Node    string
 	Key     ed25519.PrivateKey // nil where nothing is signed, as in an audit
 	Trusted bool               // every listed node is believed without a signature
-	// Verify stands in for the check of a signature if it is set, as it is in the simulation.
-	Verify func(key ed25519.PublicKey, message, signature []byte) bool
+	// Signatures stands in for the check of signatures if it is set, as it is in the simulation.
+	Signatures Signatures
+}
+
+// Signatures checks signatures for several notaries, and is told of each that they make.
+type Signatures interface {
+	Made(key ed25519.PrivateKey, s Statement, signature []byte)
+	Verify(key ed25519.PublicKey, s Statement, signature []byte) bool
 }
 
 func (n Notary) statement(kind string, numbers []uint64, fields ...[]byte) (s Statement) {
@@ -81,7 +87,11 @@ func (n Notary) Sign(s Statement) *wire.Signature {
 	if n.Trusted {
 		return &wire.Signature{Node: n.Node}
 	}
-	return &wire.Signature{Node: n.Node, Signature: sign(n.Key, s[:])}
+	signature := sign(n.Key, s[:])
+	if n.Signatures != nil {
+		n.Signatures.Made(n.Key, s, signature)
+	}
+	return &wire.Signature{Node: n.Node, Signature: signature}
 }
 
 // Signer returns the party of the node that signed, or "" if it did not.
@@ -97,8 +107,8 @@ func (n Notary) Signer(r *Roster, s Statement, node string, signature []byte) st
 }
 
 func (n Notary) verify(key ed25519.PublicKey, s Statement, signature []byte) bool {
-	if n.Verify != nil {
-		return n.Verify(key, slices.Clone(s[:]), signature) // The copy keeps s off the heap for other callers.
+	if n.Signatures != nil {
+		return n.Signatures.Verify(key, s, signature)
 	}
 	return verify(key, s[:], signature)
 }

@@ -40,9 +40,9 @@ type drive struct {
 
 func (n *node) disk() vfs.FS {
 	if !n.bad {
-		return n.fs
+		return growingFS{n.fs}
 	}
-	return faults.Wrap(n.fs, func() string {
+	return faults.Wrap(growingFS{n.fs}, func() string {
 		if n.w.now < n.faultUntil {
 			return n.fault
 		}

@@ -24,6 +24,9 @@ type witness struct {
 
 // petition takes about as long as a clearance. While links lose messages it may fail, and land seconds later or never.
 func (n *node) petition(p *wire.Petition, carriers []string) {
+	if p == nil {
+		return
+	}
 	w, asker := n.w, n.process
 	answer := func(after time.Duration, h *wire.Holding) {
 		if n.process == asker {
@@ -41,7 +44,6 @@ func (n *node) petition(p *wire.Petition, carriers []string) {
 		return !sibling.silent() && !w.witness.cutOff[sibling] && !w.cut[[2]*node{n, sibling}] && !w.cut[[2]*node{sibling, n}]
 	}
 	switch {
-	case p == nil:
 	case w.witness.cutOff[n] && !slices.ContainsFunc(carriers, carries):
 		answer(time.Millisecond, nil)
 	case w.percent(3 * w.lossPercent):

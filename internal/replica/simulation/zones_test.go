@@ -148,7 +148,7 @@ func (x *nemesis) upsetZone() {
 	if x.percent(50) {
 		x.stopGently()
 	} else {
-		x.runUntil(x.upTo(spreadsWithin), func() bool { return x.leader() != nil && x.leader().status().Moving })
+		x.runUntil(x.upTo(spreadsWithin), func() bool { return x.leader() != nil && x.leader().lastStatus().Moving })
 	}
 	x.run(x.upTo(250 * time.Millisecond))
 	zone := x.anyNode().zone
