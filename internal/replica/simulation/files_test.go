@@ -33,7 +33,7 @@ func (f growingFile) WriteAt(p []byte, offset int64) (int, error) {
 		if _, err := io.Copy(io.Discard, f.File); err != nil {
 			return 0, err
 		}
-		if _, err := f.Write(p[held:]); err != nil {
+		if _, err := f.Write(make([]byte, int64(len(p))-held)); err != nil { // Under the race detector, Write spoils its argument.
 			return 0, err
 		}
 	}
