@@ -58,6 +58,8 @@ type Survey struct {
 	Points [][2]float64 // where some of its plans start
 	// Reach is how far the area of any query or subscription extends from its middle, east and north, in degrees.
 	Reach [2]float64
+	// Resumed has the cursors that its streams began from.
+	Resumed []uint64
 }
 
 // Survey surveys the history.
@@ -79,21 +81,30 @@ func (h *History) Survey() (s Survey) {
 			reach(w.Area)
 		}
 	}
+	for _, c := range h.data.Streams {
+		if c.After != 0 {
+			s.Resumed = append(s.Resumed, c.After)
+		}
+	}
 	return s
 }
 
 // Cut is a share of the ground for each load machine.
 type Cut struct {
-	shares []ground
-	reach  [2]float64
+	shares  []ground
+	reach   [2]float64
+	resumed map[uint64]bool
 }
 
 // NewCut makes a share for each survey, with about as many plans as any other. The same surveys give the same cut.
 func NewCut(surveys []Survey) *Cut {
-	c := new(Cut)
+	c := &Cut{resumed: map[uint64]bool{}}
 	var points [][2]float64
 	for _, s := range surveys {
 		points, c.reach = append(points, s.Points...), [2]float64{max(c.reach[0], s.Reach[0]), max(c.reach[1], s.Reach[1])}
+		for _, cursor := range s.Resumed {
+			c.resumed[cursor] = true
+		}
 	}
 	c.shares = halve(everywhere, points, len(surveys))
 	return c

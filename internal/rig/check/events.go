@@ -75,7 +75,11 @@ func (j *judge) joinStreams() (readers []*reader) {
 		} else {
 			readers = append(readers, r)
 		}
-		r.events = append(r.events, c.Events...)
+		if len(r.events) == 0 {
+			r.events = slices.Clip(c.Events)
+		} else {
+			r.events = append(r.events, c.Events...)
+		}
 		if n := len(c.Events); n > 0 {
 			at.cursor = c.Events[n-1].Cursor
 		}

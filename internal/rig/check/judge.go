@@ -215,13 +215,21 @@ func (w *worker) tally(change func(*Report)) {
 
 // each visits a list on all cores.
 func each[T any](j *judge, list []T, visit func(*worker, T)) {
+	onAllCores(len(list), func() func(int) {
+		w := &worker{judge: j}
+		return func(i int) { visit(w, list[i]) }
+	})
+}
+
+// onAllCores visits each number below count. Each core makes a visitor of its own.
+func onAllCores(count int, newVisitor func() func(int)) {
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range min(len(list), runtime.GOMAXPROCS(0)) {
+	for range min(count, runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
-			w := &worker{judge: j}
-			for i := next.Add(1); i <= int64(len(list)); i = next.Add(1) {
-				visit(w, list[i-1])
+			visit := newVisitor()
+			for i := int(next.Add(1)); i <= count; i = int(next.Add(1)) {
+				visit(i - 1)
 			}
 		})
 	}

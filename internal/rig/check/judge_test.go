@@ -406,10 +406,12 @@ func TestPlantedFaults(t *testing.T) {
 
 				for planted, want := range map[bool]*Report{false: right, true: wrong} {
 					s := newScript(planted)
-					resume := s.Postpone(1 << 30)
+					s.Postpone(1 << 30)
 					fault.write(s)
-					resume()
-					require.Equal(t, want.Broken, Judge(s.History(), s.options).Broken, "read after the run")
+					s.spillAll(t)
+					_, err := s.Resume()
+					require.NoError(t, err)
+					require.Equal(t, want.Broken, Judge(s.History(), s.options).Broken, "read from disk after the run")
 				}
 			})
 		})

@@ -238,10 +238,7 @@ func (r *Recorder) newSighting(e entry, p *plan) *sighting {
 	if cmp.Or(e.Kind, kindReservation) != kindReservation {
 		s.Plan = p
 	}
-	s.Entry = r.entries.intern(mix(hashStrings(e.ID, e.Token, e.Kind, e.Provider, e.State), uint64(e.Priority)), func() entry {
-		c := strings.Clone
-		return entry{c(e.ID), c(e.Token), c(e.Kind), c(e.Provider), c(e.State), e.Priority}
-	})
+	s.Entry = r.numberEntry(e)
 	return s
 }
 

@@ -13,6 +13,7 @@ package check
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -28,8 +29,7 @@ type Split struct {
 	cut  *Cut
 	// Each flight has a mark for each share that judges it. Calls and reports are of the flight with their key.
 	flights map[flightKey]*placedFlight
-	// audiences has the shares of each subscriber's lists of subscriptions.
-	audiences map[audienceOf]placedAudience
+	streams [][]heardIn // for each stream and share
 }
 
 type flightKey [3]string // provider, operator and id
@@ -39,9 +39,12 @@ type placedFlight struct {
 	shares      []bool
 }
 
-type audienceOf struct {
-	subscriber
-	audience uint32
+// heardIn is what a share gets of a stream, as the numbers of events, from the last to the first.
+type heardIn struct {
+	// events has the share's changes. It also has, as ^n, each other event that the stream ended, resumed
+	// or resynced at. Only its cursor and its time matter there.
+	events []int32
+	named  []int32 // the changes that may be of a flight elsewhere
 }
 
 type placedAudience struct {
@@ -53,7 +56,7 @@ type placedAudience struct {
 // Split places a history. Whether a choice among plans or delays was right depends on all places at once, so it refuses
 // a history that has one. It refuses dry runs and raw reservations too.
 func (h *History) Split(cut *Cut) (*Split, error) {
-	s := &Split{from: &h.data, cut: cut, flights: map[flightKey]*placedFlight{}, audiences: map[audienceOf]placedAudience{}}
+	s := &Split{from: &h.data, cut: cut, flights: map[flightKey]*placedFlight{}}
 	if slices.ContainsFunc(s.from.Calls, (*call).unplaceable) || slices.ContainsFunc(s.from.Reports, func(r *report) bool { return r.Raw }) {
 		return nil, errors.New("a history with departure windows, alternatives, dry runs or raw reservations cannot be split by place")
 	}
@@ -76,7 +79,14 @@ func (h *History) Split(cut *Cut) (*Split, error) {
 		}
 		f.shares[0] = f.shares[0] || !slices.Contains(f.shares, true)
 	}
-	s.placeAudiences()
+	subscriptions := (&judge{records: *s.from}).gatherSubscriptions()
+	s.streams = make([][]heardIn, len(s.from.Streams))
+	onAllCores(len(s.streams), func() func(int) {
+		return func(i int) {
+			c := s.from.Streams[i]
+			s.streams[i] = s.placeEvents(c.Events, subscriptions[subscriber{c.Provider, c.Operator}])
+		}
+	})
 	return s, nil
 }
 
@@ -95,49 +105,71 @@ func (s *Split) flight(who Caller, id string) *placedFlight {
 	return s.flights[key]
 }
 
-func (s *Split) placeAudiences() {
-	subscriptions := (&judge{records: *s.from}).gatherSubscriptions()
-	for _, c := range s.from.Streams {
-		who := subscriber{c.Provider, c.Operator}
-		for _, e := range c.Events {
-			key := audienceOf{who, e.Audience}
-			if _, placed := s.audiences[key]; placed || !e.isChange() {
-				continue
-			}
-			a := placedAudience{shares: make([]bool, len(s.cut.shares)), astray: len(s.from.Audiences[e.Audience]) == 0}
-			for _, id := range s.from.Audiences[e.Audience] {
-				if own := subscriptions[who][id]; own != nil && len(own.areas) == 1 {
-					a.shares[s.cut.holding(own.areas[0].volume)] = true
-				} else {
-					a.astray = true
-				}
-			}
-			s.audiences[key] = a
+// place takes the share of each subscription that has one area.
+func (a *placedAudience) place(ids []string, holders map[string]int) {
+	clear(a.shares)
+	a.astray = len(ids) == 0
+	for _, id := range ids {
+		if share, placed := holders[id]; placed {
+			a.shares[share] = true
+		} else {
+			a.astray = true
 		}
 	}
 }
 
 func (e *event) isChange() bool { return e.Kind == eventPut || e.Kind == eventRemoved }
 
-// eachEvent visits the changes that a share gets of a stream, from the last. One that is named may be of a flight elsewhere.
-func (s *Split) eachEvent(c *connection, share int, visit func(i int, named bool)) {
-	tail := tailEvents
-	for i, e := range slices.Backward(c.Events) {
+// placeEvents shares out a stream. It takes the subscriptions of the stream's reader.
+func (s *Split) placeEvents(events []event, own map[string]*subscription) []heardIn {
+	holders := map[string]int{}
+	for id, subscription := range own {
+		if len(subscription.areas) == 1 {
+			holders[id] = s.cut.holding(subscription.areas[0].volume)
+		}
+	}
+	heard, tail := make([]heardIn, len(s.cut.shares)), tailEvents
+	a := placedAudience{shares: make([]bool, len(heard))}
+	for i, e := range slices.Backward(events) {
 		if e.Kind == eventResync {
 			tail = tailEvents
 		}
-		if !e.isChange() {
-			continue
-		}
-		a := s.audiences[audienceOf{subscriber{c.Provider, c.Operator}, e.Audience}]
 		inTail := e.Kind == eventPut && tail > 0
 		if inTail {
 			tail--
 		}
-		if named := inTail || a.astray && share == 0; named || a.shares[share] {
-			visit(i, named)
+		isChange := e.isChange()
+		if isChange {
+			a.place(s.from.Audiences[e.Audience], holders)
+		}
+		atBreak := i == len(events)-1 || e.Kind == eventResync || s.cut.resumed[e.Cursor]
+		for share := range heard {
+			h := &heard[share]
+			named := inTail || isChange && a.astray && share == 0
+			if named {
+				h.named = append(h.named, int32(i))
+			}
+			if named || isChange && a.shares[share] {
+				h.events = append(h.events, int32(i))
+			} else if atBreak {
+				h.events = append(h.events, ^int32(i))
+			}
 		}
 	}
+	return heard
+}
+
+// pick returns a share's events of a stream.
+func (h heardIn) pick(all []event) []event {
+	events := make([]event, 0, len(h.events))
+	for _, i := range slices.Backward(h.events) {
+		e := all[max(i, ^i)]
+		if i < 0 && e.isChange() {
+			e = event{Cursor: e.Cursor, At: e.At, Kind: eventCursor}
+		}
+		events = append(events, e)
+	}
+	return events
 }
 
 // Named lists, for each share, the reservations that it needs as evidence, from whichever load machine has them.
@@ -158,12 +190,10 @@ func (s *Split) Named() [][]string {
 				}
 			}
 		}
-		for _, c := range s.from.Streams {
-			s.eachEvent(c, share, func(i int, elsewhere bool) {
-				if elsewhere {
-					name(c.Events[i].Sighting)
-				}
-			})
+		for n, c := range s.from.Streams {
+			for _, i := range s.streams[n][share].named {
+				name(c.Events[i].Sighting)
+			}
 		}
 		lists[share] = slices.Collect(maps.Keys(named))
 	}
@@ -172,36 +202,35 @@ func (s *Split) Named() [][]string {
 
 func (c *call) flagged() bool { return c.Got != nil && len(c.Got.Flags)+len(c.Got.Outranks) > 0 }
 
-// Share returns what a share needs of this history. named is all that any load machine has Named for it, and skew
-// the most by which their clocks differ. Several shares can be made at once.
-func (s *Split) Share(share int, named []string, skew time.Duration) *History {
+// WriteShare writes what a share needs of this history, for Share.Read. named is all that any load machine has Named
+// for it, and skew the most by which their clocks differ. Several shares can be written at once.
+func (s *Split) WriteShare(w io.Writer, share int, named []string, skew time.Duration) error {
 	wanted := map[string]bool{}
 	for _, id := range named {
 		wanted[id] = true
 	}
 	// If each machine widens its times by half of the skew, they are all true by one clock.
-	to, flagged := &records{Format: historyFormat, Ground: &s.cut.shares[share]}, false
-	c := newCopier(s.from, to, (skew/2 + time.Microsecond).Microseconds())
+	p, flagged := newPacker(s.from, w, (skew/2+time.Microsecond).Microseconds()), false
+	p.parcel.Ground = &s.cut.shares[share]
 	for _, call := range s.from.Calls {
 		if f := s.flights[flightKey{call.Provider, call.Operator, call.ID}]; f.shares[share] {
-			to.Calls, flagged = append(to.Calls, c.call(call)), flagged || call.flagged()
+			p.call(call)
+			flagged = flagged || call.flagged()
 		} else if wanted[f.reservation] {
-			to.Evidence = append(to.Evidence, c.evidence(call))
+			p.evidence(call)
 		}
 	}
 	for _, r := range s.from.Reports {
 		// A flag may be for the hazard of a drone in any share.
 		if f := s.flights[flightKey{r.Provider, r.Operator, r.ID}]; f.shares[share] || flagged {
-			widened := *r
-			widened.Sent, widened.Done, widened.Again = r.Sent-c.widen, r.Done+c.widen, slices.Index(f.shares, true) != share
-			to.Reports = append(to.Reports, &widened)
+			copied := *r
+			copied.Again = slices.Index(f.shares, true) != share
+			p.report(copied)
 		}
 	}
-	c.queries(func(q *query) bool { return to.Ground.holds(&q.area) })
-	for _, stream := range s.from.Streams {
-		kept := make([]bool, len(stream.Events))
-		s.eachEvent(stream, share, func(i int, _ bool) { kept[i] = true })
-		c.stream(stream, func(i int) bool { return kept[i] })
+	p.queries(func(q *query) bool { return s.cut.shares[share].holds(&q.area) })
+	for n, c := range s.from.Streams {
+		p.stream(*c, s.streams[n][share].pick(c.Events))
 	}
-	return &History{*to}
+	return p.close()
 }

@@ -34,19 +34,26 @@ func judgeSplit(t *testing.T, place float64, skew time.Duration, histories ...*H
 	}
 	whole, versions, calls := new(Report), make([][]Version, len(histories)), make([]int, len(histories))
 	for share := range histories {
-		var parts []*History
-		for i, split := range splits {
-			parts = append(parts, reload(t, func(b *bytes.Buffer) error { return split.Share(share, named[share], skew).Save(b) }))
-			calls[share] += len(parts[i].data.Calls)
+		gathered := NewShare(len(splits))
+		for part, split := range splits {
+			var file bytes.Buffer
+			require.NoError(t, split.WriteShare(&file, share, named[share], skew))
+			require.NoError(t, gathered.Read(part, &file))
+			calls[share] += len(gathered.parts[part].Calls)
 		}
-		report, found := JudgeShare(parts)
+		report, found := gathered.Judge()
 		whole.Add(report)
 		for part := range found {
 			versions[part] = append(versions[part], found[part]...)
 		}
 	}
 	for part, split := range splits {
-		whole.Add(split.Judge(versions[part]))
+		var file bytes.Buffer
+		require.NoError(t, split.WriteStreams(&file))
+		order, err := JudgeStreamOrder(&file, versions[part])
+		require.NoError(t, err)
+		whole.Add(order)
+		whole.Add(split.Judge())
 	}
 	return whole, calls, nil
 }
@@ -134,5 +141,34 @@ func TestAStreamIsJudgedAcrossShares(t *testing.T) {
 			require.Equal(t, rule == "", report.OK(), "%v", report)
 			require.True(t, rule == "" || report.Broken[rule] > 0, "%v", report)
 		})
+	}
+}
+
+// A share gets none of the events of other places, but for those that tell it how far a stream had come.
+func TestAShareFollowsAStreamThatResumesFromAnEventElsewhere(t *testing.T) {
+	lost, distant := newTrip("a", "lost", cell{0, 0}), newTrip("a", "distant", cell{90, 0})
+	for _, from := range []string{"its last event", "an earlier event"} {
+		for _, planted := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScript(planted)
+				s.exchange("b", http.MethodPut, "/v1/subscriptions/east", "", object{"area": object{"polygon": square(89, 92)}}, http.StatusCreated, nil)
+				stream := s.subscribe()
+				s.file(distant)
+				s.cancel(distant, http.StatusOK)
+				stream.Event("change", "east", encode(object{"change": "put", "reservation": s.entries(distant)[0], "subscriptions": []string{"east"}}))
+				stream.Event("change", "gone", encode(object{"change": "removed", "reservation": s.entries(distant)[0], "subscriptions": []string{"east"}}))
+				if from == "an earlier event" {
+					stream.Event("", "later", nil)
+				}
+				time.Sleep(time.Millisecond)
+				s.file(lost)
+				stream = s.connect("gone")
+				s.file(b)
+				s.send(stream, "put", pick(s, []trip{lost, b}, []trip{b})...)
+				report, _, err := judgeSplit(t, 50, 0, s.History(), NewRecorder().History())
+				require.NoError(t, err)
+				require.Equal(t, pick(s, nil, map[Rule]int{EventGap: 1}), report.Broken, "from %s: %v", from, report)
+			})
+		}
 	}
 }

@@ -2,54 +2,75 @@ package check
 
 // This file judges one share of several load machines' histories, and then what holds between shares.
 
-// Version is when a share found a version to have begun and ended. It is for Split.Judge.
+import (
+	"io"
+	"slices"
+)
+
+// Version is when a share found a version to have begun and ended. It is for JudgeStreamOrder.
 type Version struct {
 	Token, Phase                        string
 	Earliest, FirstSeen, LastSeen, Gone int64
 }
 
-// JudgeShare judges what each load machine's Split gave for one share. For each, it returns the versions that its streams heard of.
-func JudgeShare(parts []*History) (*Report, [][]Version) {
-	whole := &records{Format: historyFormat, Ground: parts[0].data.Ground}
-	firstEntries := []int{0} // of each part
-	for _, part := range parts {
-		c := newCopier(&part.data, whole, 0)
-		for _, call := range part.data.Calls {
-			whole.Calls = append(whole.Calls, c.call(call))
-		}
-		whole.Evidence, whole.Reports = append(whole.Evidence, part.data.Evidence...), append(whole.Reports, part.data.Reports...)
-		c.queries(func(*query) bool { return true })
-		for _, stream := range part.data.Streams {
-			c.stream(stream, func(int) bool { return true })
-		}
-		firstEntries, part.data = append(firstEntries, len(whole.Entries)), records{}
-	}
-	j := newJudge(whole, Options{})
-	j.judgeAll()
-	versions := make([][]Version, len(parts))
-	heard := make([]bool, len(whole.Entries))
-	for _, stream := range whole.Streams {
-		for _, e := range stream.Events {
-			if e.Kind == eventPut {
-				heard[whole.Sightings[e.Sighting].Entry] = true
-			}
-		}
-	}
-	for part := range parts {
-		for n := firstEntries[part]; n < firstEntries[part+1]; n++ {
-			if s := j.byToken[whole.Entries[n].Token]; heard[n] && s != nil {
-				versions[part] = append(versions[part], Version{s.token, s.phase, s.earliest, s.firstSeen, s.lastSeen, s.gone})
-			}
-		}
-	}
-	// Several shares may have one call or event, so Split.Judge counts those.
-	r := &j.report
-	r.Writes, r.Unknown, r.Refusals, r.Reads, r.Events, r.Majority = 0, 0, 0, 0, 0, 0
-	return r, versions
+// Share gathers what all load machines have of one share.
+type Share struct {
+	tables *tables
+	parts  []*records
 }
 
-// Judge judges what no share can see: the order of a stream's events, and that a token is used once. versions is all that the shares returned for this history.
-func (s *Split) Judge(versions []Version) *Report {
+// NewShare returns a share of so many load machines, with nothing in it.
+func NewShare(parts int) *Share { return &Share{new(tables), make([]*records, parts)} }
+
+// Read takes what a load machine's WriteShare wrote. Those of several machines can be read at once.
+func (s *Share) Read(part int, r io.Reader) (err error) {
+	s.parts[part], err = s.tables.unpack(r)
+	return err
+}
+
+// Judge judges the share once every part is read, and empties it. For each part, it returns the versions that its streams heard of.
+func (s *Share) Judge() (*Report, [][]Version) {
+	whole, streams := new(records), make([][]*connection, len(s.parts))
+	for i, part := range s.parts {
+		whole.add(part)
+		streams[i] = part.Streams
+	}
+	s.tables.fill(whole)
+	*s = Share{}
+	j := newJudge(whole, Options{})
+	j.judgeAll()
+	versions := make([][]Version, len(streams))
+	onAllCores(len(streams), func() func(int) {
+		return func(part int) { versions[part] = j.versionsHeard(streams[part]) }
+	})
+	// Several shares may have one call or event, so the machine that recorded it counts it.
+	r := j.report
+	r.Writes, r.Unknown, r.Refusals, r.Reads, r.Events, r.Majority = 0, 0, 0, 0, 0, 0
+	return &r, versions
+}
+
+func (j *judge) versionsHeard(streams []*connection) (versions []Version) {
+	heard := make([]bool, len(j.Entries))
+	for _, stream := range streams {
+		for _, e := range stream.Events {
+			if e.Kind == eventPut {
+				heard[j.sights[e.Sighting].entry] = true
+			}
+		}
+	}
+	for n, e := range j.Entries {
+		if !heard[n] {
+			continue
+		}
+		if s := j.byToken[e.Token]; s != nil {
+			versions = append(versions, Version{s.token, s.phase, s.earliest, s.firstSeen, s.lastSeen, s.gone})
+		}
+	}
+	return versions
+}
+
+// Judge judges what needs no other load machine, and what no share can see: that a token is used once.
+func (s *Split) Judge() *Report {
 	j := newJudge(s.from, Options{})
 	for _, v := range j.Noticed {
 		j.broke(v.Rule, "%s", v.Message)
@@ -58,7 +79,29 @@ func (s *Split) Judge(versions []Version) *Report {
 	j.judgePasses()
 	j.judgeTokens()
 	j.countCalls()
+	report := j.report
+	return &report
+}
 
+// WriteStreams writes all events, for JudgeStreamOrder. So the history need not be held while a share is judged.
+func (s *Split) WriteStreams(w io.Writer) error {
+	p := newPacker(s.from, w, 0)
+	for _, c := range s.from.Streams {
+		p.stream(*c, slices.Clone(c.Events))
+	}
+	return p.close()
+}
+
+// JudgeStreamOrder judges the order of the events that WriteStreams wrote, which runs across shares.
+// versions is all that the shares returned for that history.
+func JudgeStreamOrder(streams io.Reader, versions []Version) (*Report, error) {
+	var t tables
+	history, err := t.unpack(streams)
+	if err != nil {
+		return nil, err
+	}
+	t.fill(history)
+	j := newJudge(history, Options{})
 	for _, v := range versions {
 		j.byToken[v.Token] = &state{token: v.Token, phase: v.Phase, earliest: v.Earliest, firstSeen: v.FirstSeen, lastSeen: v.LastSeen, gone: v.Gone}
 	}
@@ -80,7 +123,8 @@ func (s *Split) Judge(versions []Version) *Report {
 			w.judgeSequence(changes, r.describe)
 		})
 	})
-	return &j.report
+	report := j.report
+	return &report, nil
 }
 
 // judgeTokens checks that no token was shown for two reservations.

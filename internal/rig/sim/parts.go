@@ -15,7 +15,7 @@ import (
 )
 
 // partsFormat is the version of what the parts of a run say to each other.
-const partsFormat = 5
+const partsFormat = 6
 
 // meeting joins the load machines of one run. It goes in rounds: each part
 // hands something to the first part's table, and waits until all have.

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -81,22 +80,22 @@ func SavePreload(ctx context.Context, config Config, target Target, dir string) 
 	if _, err := parts.commonTime(ctx, "preloaded"); err != nil { // That measures how far their clocks differ.
 		return err
 	}
-	history := recorder.History()
-	if report, err := judge(ctx, config, parts, history); err != nil {
+	var writes, whole bytes.Buffer
+	if err := recorder.History().SaveWrites(&writes); err != nil {
+		return err
+	}
+	if report, err := judge(ctx, config, parts, recorder); err != nil {
 		return err
 	} else if !report.OK() {
 		return fmt.Errorf("the pool gave wrong answers: %v", report)
 	}
-	saved := savedPreload{For: config.preloadFor(target.Providers), Terms: agreed}
+	saved := savedPreload{For: config.preloadFor(target.Providers), Terms: agreed, History: writes.Bytes()}
 	for number := range wr.byNumber {
 		if f := &wr.byNumber[number]; f.token != "" {
 			saved.Flights = append(saved.Flights, savedFlight{number, f.volumes, f.token})
 		}
 	}
-	var writes, whole bytes.Buffer
-	err = history.SaveWrites(&writes)
-	saved.History = writes.Bytes()
-	if err := errors.Join(err, gob.NewEncoder(&whole).Encode(saved)); err != nil {
+	if err := gob.NewEncoder(&whole).Encode(saved); err != nil {
 		return err
 	}
 	config.sayf("saved a preload for --seed %d, which is good for %v", config.Seed, preloadLasts)

@@ -255,7 +255,7 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	r.TypicalFiling, r.SlowestFilings = filings.Typical(), filings.Slowest()
 	scenario, _ := findScenario(config.Scenario)
 	byProvider := make([]tally, len(providers))
-	var surviving []sample
+	surviving := make([]sample, 0, len(m.Samples))
 	for i := range m.Samples {
 		s := &m.Samples[i]
 		if slices.Contains(scenario.byProvider, s.Class) {

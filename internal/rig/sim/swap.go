@@ -8,9 +8,11 @@ import (
 	"io"
 	"net"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// swap calls give for each part, this one too, and take with what each part gives this one. The parts
+// swap calls give for each part, this one too, and take with what each part gives this one, all at once. The parts
 // fetch from each other directly: at scale 20 they hold gigabytes in all, which
 // would take minutes to pass through the first part's network card.
 // Part n, counted from 0, listens n+1 ports above the meeting's.
@@ -32,11 +34,16 @@ func (m *meeting) swap(ctx context.Context, round string, give func(to int, w io
 		}
 	}()
 	addresses, err := exchange(ctx, m, "addresses for "+round, listener.Addr().String(), true)
-	for step := 0; step < len(addresses) && err == nil; step++ {
-		from := (m.part + step) % len(addresses)
-		err = m.fetch(ctx, addresses[from], func(r io.Reader) error { return take(from, r) })
-	}
 	if err != nil {
+		return err
+	}
+	fetching, untilFailure := errgroup.WithContext(ctx)
+	for from, address := range addresses {
+		fetching.Go(func() error {
+			return m.fetch(untilFailure, address, func(r io.Reader) error { return take(from, r) })
+		})
+	}
+	if err := fetching.Wait(); err != nil {
 		return err
 	}
 	_, err = exchange(ctx, m, "fetched "+round, true, false)

@@ -48,6 +48,32 @@ func PostponeCollection(requests int) (resume func()) {
 	})
 }
 
+// SpareMemory keeps the heap within two thirds of HeapBudget, until restore. If nearly that much is
+// in use, it allows a third more than is, since near a limit the runtime collects without pause.
+func SpareMemory() (restore func()) {
+	least, limit := int64(HeapBudget()/3*2), debug.SetMemoryLimit(-1)
+	runtime.GC()
+	ctx, stop := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for more := true; more; more = sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
+			debug.SetMemoryLimit(max(least, LiveHeap()/3*4))
+		}
+	})
+	return func() {
+		stop()
+		watching.Wait()
+		debug.SetMemoryLimit(limit)
+	}
+}
+
+// LiveHeap returns the bytes that were in use at the last collection.
+func LiveHeap() int64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
+}
+
 // HeapBudget is half of the machine's memory, 16 GiB, or two thirds of GOMEMLIMIT, whichever is least.
 var HeapBudget = sync.OnceValue(func() int {
 	total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // with none, the heap may still grow by half
