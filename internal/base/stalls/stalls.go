@@ -16,7 +16,7 @@ import (
 
 const (
 	// A timer that is late by less than shortest has only waited its turn. No stall counts for more than longest.
-	shortest, longest = 30 * time.Millisecond, time.Second
+	shortest, longest = 10 * time.Millisecond, time.Second
 	// A process keeps stalling once it has lost tooMuch, counted with a half-life of lately. That lasts until calmAfter has passed.
 	tooMuch, lately, calmAfter = 200 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// HalfLife is that of a Reading's times. A process that is younger cannot be said to be steady.
@@ -55,10 +55,10 @@ func (t *tally) add(stall, passed, halfLife time.Duration) {
 
 func (t *tally) repeated() time.Duration { return time.Duration(t.all - t.longest) }
 
-// Ran notes that the process runs, at a time above zero. While it runs, it must say so at least once in each cadence.Step.
+// Ran notes that the process runs, at a time above zero. While it runs, it must say so at each multiple of cadence.Step.
 func (m *Meter) Ran(now time.Duration) Reading {
-	passed := now - m.ranAt
-	stall := min(passed-cadence.Step, longest)
+	passed, due := now-m.ranAt, m.ranAt.Truncate(cadence.Step)+cadence.Step
+	stall := min(now-due, longest)
 	if stall < shortest || m.ranAt == 0 {
 		stall = 0
 	}

@@ -27,7 +27,7 @@ func (p *process) run(d time.Duration) {
 }
 
 func (p *process) stop(d time.Duration) {
-	p.now += cadence.Step + d
+	p.now = p.now.Truncate(cadence.Step) + cadence.Step + d
 	p.Reading = p.Ran(p.now)
 }
 
@@ -52,9 +52,18 @@ func TestOnePauseIsNotStallingHoweverLong(t *testing.T) {
 func TestTimersThatAreALittleLateAreNoStalls(t *testing.T) {
 	p := started()
 	for range 1000 {
-		p.stop(25 * ms)
+		p.stop(8 * ms)
 	}
 	require.Zero(t, p.Reading)
+}
+
+func TestManyShortStallsCount(t *testing.T) {
+	p := started()
+	for range 40 {
+		p.stop(15 * ms)
+		p.stop(0)
+	}
+	require.True(t, p.WorseThan(started().Reading))
 }
 
 func TestRepeatedStallsCountUntilTheProcessHasLongBeenCalm(t *testing.T) {

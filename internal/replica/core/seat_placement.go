@@ -10,6 +10,7 @@ package core
 //   - The heir's zone holds at least two seats fewer. So each move evens the spread, and moves come to an end.
 //   - An offer names the seats that it was made for. Any other move voids it, and no provider waits for a turn.
 //   - A node that has just started, or that has given the seat back for slowness, is no heir.
+//   - Nor is one that keeps stalling, unless the spread is unsafe without it (seat_stalling.go).
 //
 // model/zones checks the rules, and shows that each is needed. describe_zones.go tells people of the spread.
 
@@ -39,6 +40,8 @@ type placement struct {
 	// evenAt is when no sibling's zone was last emptier, and unreadyAt when this node was last not ready.
 	evenAt, unreadyAt time.Duration
 	committed         uint64 // at the last beat
+	// roomyAt is when the pool could last outlast this seat's zone, and fillsAt when this seat last offered to fill a rival's.
+	roomyAt, fillsAt time.Duration
 }
 
 // zoneOf returns the zone that a node last named, or "".
@@ -64,7 +67,7 @@ func (c *Core) seatsIn(zone string) (count int) {
 // emptiestSibling returns, of the live siblings that pass a test, the one whose zone
 // holds the fewest seats. It returns nil unless that is two fewer than this seat's.
 func (st *seating) emptiestSibling(passes func(*peer) bool) (emptiest *peer) {
-	if st.Zone == "" || !st.counts() || !st.witnessesMoves() { // Of two seats, the loss of either stops the pool.
+	if st.Zone == "" || !st.counts() || !st.witnessesMoves() {
 		return nil
 	}
 	fewest := st.seatsIn(st.Zone) - 1
@@ -85,23 +88,41 @@ func (st *seating) hearsEverySeat() bool {
 	return st.quorum(func(n int) int { return n }, one(!st.leaving), stays) == 1
 }
 
-// mayOffer reports whether this seat could offer its place now, if it had an heir.
+// couldMove reports whether this node has a seat that a leader could move now.
+func (st *seating) couldMove() bool {
+	if !st.counts() || !st.witnessesMoves() { // Of two seats, the loss of either stops the pool.
+		return false
+	}
+	return !st.leading() && st.election.leaderAlive() && !st.seatsMoving()
+}
+
+// mayOffer reports whether this seat could offer its place for the spread's sake, if it had an heir.
 func (st *seating) mayOffer() bool {
 	pl := &st.placement
 	switch {
-	case st.leading() || !st.election.leaderAlive():
-		return false
-	case st.seatsMoving() || !st.hearsEverySeat():
+	case !st.couldMove() || !st.hearsEverySeat():
 		return false
 	case st.certified < max(pl.committed, st.view.Seats.At):
 		return false
 	}
-	return st.now-pl.evenAt >= unevenFor && st.now-pl.movedAt >= placeEvery
+	return st.now-pl.movedAt >= placeEvery
+}
+
+// spreadingHeir returns the sibling to which this seat should offer its place for the spread's sake, or nil.
+func (st *seating) spreadingHeir() *peer {
+	pl := &st.placement
+	if due := st.now-pl.evenAt >= unevenFor || st.now-pl.fillsAt < fillsFor; !due || !st.mayOffer() {
+		return nil
+	}
+	if heir := st.emptiestSibling(st.steadyHeir); heir != nil || st.now-pl.roomyAt < crowdedFor {
+		return heir
+	}
+	return st.emptiestSibling(func(p *peer) bool { return p.status.GetMayInherit() })
 }
 
 // mayInherit reports whether this mirror is fit to be an heir.
 func (st *seating) mayInherit() bool {
-	if st.Zone == "" || st.member != 0 || st.leaving {
+	if st.member != 0 || st.leaving {
 		return false
 	}
 	return st.now-st.placement.unreadyAt >= heirReadyFor && st.now-st.lateness.offeredAt >= slowHeirWaits
@@ -115,15 +136,25 @@ func (st *seating) beatPlacement() {
 	if st.emptiestSibling(func(*peer) bool { return true }) == nil {
 		pl.evenAt = st.now
 	}
-	was := pl.heir
-	pl.heir, pl.heirAt = "", 0
-	if heir := st.emptiestSibling(func(p *peer) bool { return p.status.GetMayInherit() }); heir != nil && st.mayOffer() {
-		pl.heir, pl.heirAt, pl.named = heir.name, st.view.Seats.At, heir.name
+	if !st.counts() || !st.crowded(st.Zone) {
+		pl.roomyAt = st.now
 	}
-	if pl.heir != was && pl.heir != "" {
-		st.Logger.Info("offering the seat to a sibling in an emptier zone", "heir", pl.heir, "zone", st.zoneOf(pl.heir))
+	if heir := st.steadierSibling(); heir != nil {
+		st.offerTo(heir, "this machine keeps stalling, and offers the seat to a steadier sibling")
+	} else if heir := st.spreadingHeir(); heir != nil {
+		st.offerTo(heir, "offering the seat to a sibling in an emptier zone")
+	} else {
+		pl.heir, pl.heirAt = "", 0
 	}
 	pl.committed = st.commit
+}
+
+func (st *seating) offerTo(heir *peer, why string) {
+	pl := &st.placement
+	if pl.heir != heir.name {
+		st.Logger.Info(why, "heir", heir.name, "zone", heir.zone)
+	}
+	pl.heir, pl.heirAt, pl.named = heir.name, st.view.Seats.At, heir.name
 }
 
 // noteMove starts this party's minute, if its seat has gone to the heir that was named.
@@ -151,8 +182,8 @@ func (st *seating) inherits(holder *peer) bool {
 // yieldsFor is how much longer this node waits to claim a dead or stopping seat. If the
 // pool could then not lose its zone, a sibling in another gets a turn of this length first.
 func (st *seating) yieldsFor(turn time.Duration) time.Duration {
-	seats, holder := len(st.view.Seats.Current), st.view.Seats.OfParty(st.peers.party).Node
-	if st.Zone == "" || st.Zone == st.zoneOf(holder) || seats-st.seatsIn(st.Zone) > ledger.Majority(seats) {
+	holder := st.view.Seats.OfParty(st.peers.party).Node
+	if st.Zone == "" || st.Zone == st.zoneOf(holder) || st.outlasts(st.seatsIn(st.Zone)+1) {
 		return 0
 	}
 	return turn
@@ -161,6 +192,9 @@ func (st *seating) yieldsFor(turn time.Duration) time.Duration {
 func (st *seating) describePlacement(p *peer, s *wire.Status) {
 	s.Zone, s.Heir, s.HeirAt = st.Zone, st.placement.heir, st.placement.heirAt
 	s.MayInherit = p.party == st.peers.party && st.mayInherit()
+	if s.FillsZone = st.offersToFill(p); s.FillsZone {
+		st.placement.fillsAt = st.now
+	}
 }
 
 // notePlacement takes a peer's status. A name that no honest node could have counts as none.

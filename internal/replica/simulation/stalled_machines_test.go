@@ -17,15 +17,16 @@ import (
 // meterStalls gives each process, now and after any restart, what a node's stalls.Watcher would.
 func (w *world) meterStalls() {
 	for _, n := range w.all {
-		if n.up() && n.core.Stalls == nil {
+		if !n.up() {
+			continue
+		}
+		if n.core.Stalls == nil {
 			meter := &stalls.Meter{}
 			n.core.Stalls = func() stalls.Reading { return meter.Ran(w.now) }
 		}
-		if n.up() && w.now >= n.pausedUntil {
-			n.core.Stalls()
-		}
+		n.later(0, func() { n.core.Stalls() })
 	}
-	w.after(cadence.Step, w.meterStalls)
+	w.after(cadence.Step-w.now%cadence.Step, w.meterStalls)
 }
 
 // newMeteredPool returns a pool whose nodes have run for long enough to be known as steady.
