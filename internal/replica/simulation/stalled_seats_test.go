@@ -32,7 +32,6 @@ func (w *world) slowestWrite(during time.Duration, nodes []*node) (slowest time.
 	return slowest
 }
 
-
 // crowdedFor runs a pool, and returns for how long its leaders saw a majority of the seats in one zone.
 func (w *world) crowdedFor(during time.Duration) (crowded time.Duration) {
 	const step = 10 * time.Millisecond
