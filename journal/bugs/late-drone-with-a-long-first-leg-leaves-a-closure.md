@@ -6,10 +6,12 @@
 
 **Cause.** A first volume that was too large to be a pad counted as no pad, and then nothing was checked.
 
-**Fix.** From pool version 7 the drone may be anywhere in that volume, so all of its outline is checked, or its box if it has over 256 vertices.
+**Fix.** From pool version 7 the drone may be anywhere in that volume, so all of its outline is checked, or a circle round that if it has over 256 vertices.
 
 **Cost.** Such a drone is also refused for a closure at the far end of its first leg, which it would have flown through late.
 
-**Left.** That search has no meter. So of a first volume over 10 km across only one spot is checked, which catches just a closure that holds that spot.
+**Over 10 km.** That search has no meter, so at first only one spot of a wider volume was checked, and a closure over the rest of it refused nothing. Such a search now has a fixed allowance of about 0.6 ms, counted alike at every node. If that runs out, or no circle of 250 km holds an intricate outline, the call gets 400 and is told to send a plan from where the drone is.
 
-**Test.** `index.TestAClosureOverALargeFirstVolumeRefusesALateDrone`.
+Two other ways lost. Refusing every late start from a wide volume would refuse plans in an empty sky. Keeping an intricate outline whole would let a flight whose past is cut off hold 20,000 vertices that no quota counts.
+
+**Tests.** `index.TestAClosureOverALargeFirstVolumeRefusesALateDrone`, `TestAClosureOverAnyPartOfAWideFirstVolumeRefusesALateDrone` and `TestALateDroneIsRefusedIfItsFirstVolumeCannotBeChecked`.

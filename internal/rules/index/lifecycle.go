@@ -56,7 +56,11 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		}
-		if closed := s.closingPad(c.ID, r.entry.Plan, r.entry.cutPad); len(closed) > 0 && !r.entry.hasLeftItsPad() {
+		switch closed, isKnown := s.closingPad(c.ID, r.entry.Plan, r.entry.cutPad); {
+		case r.entry.hasLeftItsPad():
+		case !isKnown:
+			return startTooWide()
+		case len(closed) > 0:
 			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, closed, closed, "the flight's pad is closed: move it, or wait for the restriction to go"
 			return v
 		}

@@ -58,14 +58,25 @@ func (e *Entry) saysGroundAtPad(p *geo.Plan, cut *sketch) bool {
 // closingPad returns the restrictions over the pad of a waiting flight whose take-off is over, at the time when it would leave.
 //
 // The past blocks nobody, so such a plan meets nothing at its pad. But its drone would take off there, late and inside the
-// restriction. The search is of one small volume at one instant, so it needs no meter.
-func (s *state) closingPad(flight ID, p *geo.Plan, cut *sketch) []*Entry {
-	asked := s.latePad(p, cut)
+// restriction. The search is of one volume at one instant, so it needs a meter only if that is wide. isKnown is false if it cannot tell.
+func (s *state) closingPad(flight ID, p *geo.Plan, cut *sketch) (closures []*Entry, isKnown bool) {
+	asked, isLate := s.latePad(p, cut)
 	if asked == nil {
-		return nil
+		return nil, !isLate || s.version() < 7
 	}
 	v := &survey{request: request{purpose: forClosures, self: flight, asked: asked}}
-	return v.read(s, unmetered()).entries(geo.Always)
+	if asked.Box(0).Fits(narrowStartM) {
+		return v.read(s, unmetered()).entries(geo.Always), true
+	}
+	s.sky.settle()
+	if v.search(s, geo.NewMeter(wideStartWork)).meter.Over() {
+		return nil, false
+	}
+	return v.entries(geo.Always), true
+}
+
+func startTooWide() *Verdict {
+	return because(Invalid, "volumes: the first is over, and too large to check for restrictions: send a plan from where the drone is")
 }
 
 // LatePad returns the pad of a waiting flight whose take-off is over, at the time when it would leave. Otherwise it returns nil.
@@ -73,26 +84,27 @@ func (x *Index) LatePad(e *Entry) *geo.Plan {
 	if e.hasLeftItsPad() {
 		return nil
 	}
-	return x.state.Load().latePad(e.Plan, e.cutPad)
+	pad, _ := x.state.Load().latePad(e.Plan, e.cutPad)
+	return pad
 }
 
-// latePad is LatePad for a plan. cut is an Entry's cutPad.
-func (s *state) latePad(p *geo.Plan, cut *sketch) *geo.Plan {
+// latePad is LatePad for a plan. cut is an Entry's cutPad. It gives no pad for a late take-off that no volume can hold.
+func (s *state) latePad(p *geo.Plan, cut *sketch) (_ *geo.Plan, isLate bool) {
 	now, over := s.shownNow.Load(), s.takeOffsOverBy()
 	if s.version() < 5 || cut == nil && takeOffEnds(p) > over {
-		return nil
+		return nil, false
 	}
 	pad, found := firstPad(s.version(), p, cut, over)
 	if !found || pad.End > over {
-		return nil
+		return nil, false
 	}
 	begins, _ := p.Span() // It is ahead if a plan that has lost its pad is postponed.
 	pad.Start, pad.End = max(now, begins), max(now, begins, s.shownPresent.Load())+1
 	asked, err := geo.NewPlan([]geo.Volume{pad})
 	if err != nil {
-		return nil
+		return nil, true
 	}
-	return asked
+	return asked, true
 }
 
 // takeOffsOverBy is the time by which a drone counts as late. After an outage pool time trails, and a slot that
@@ -104,21 +116,20 @@ func (s *state) takeOffsOverBy() int64 {
 	return s.shownPresent.Load()
 }
 
-// widestStartM bounds the search for closures over a first volume, which has no meter.
-const widestStartM = 10_000
+// The search for closures over a first volume that is wider than narrowStartM may do wideStartWork.
+const narrowStartM, wideStartWork = 10_000, 4 * baseWork
 
 // startIn returns where to look for a drone that waits somewhere in a first volume which is no small pad.
-// Of one that is too wide to search it gives only a spot, which a closure over all of it must hold.
+// An entry may have to keep that, so a circle stands in for an outline of many vertices.
 func startIn(p *geo.Plan, first int) geo.Volume {
-	v, box := p.Volume(first), p.Box(first)
-	switch {
-	case !box.Fits(widestStartM):
-		if v.Polygon != nil {
-			v.Center = v.Polygon[0]
-		}
-		v.RadiusM, v.Polygon = 1, nil
-	case len(v.Polygon) > placeVertices:
-		v.Polygon = box.Corners()
+	v := p.Volume(first)
+	if len(v.Polygon) <= placeVertices {
+		return v
+	}
+	box := p.Box(first)
+	v.Polygon, v.Center = nil, cornerOf(geo.Box{West: box.West + box.Width/2, South: box.South/2 + box.North/2})
+	for _, corner := range box.Corners() {
+		v.RadiusM = max(v.RadiusM, geo.DistanceM(v.Center, corner)+1)
 	}
 	return v
 }
@@ -163,7 +174,9 @@ func (f *filing) cutPad(s *state, old *Entry) *sketch {
 	if !found {
 		return nil
 	}
-	cut = sketchOf([]geo.Volume{pad})
+	if cut = sketchOf([]geo.Volume{pad}); cut == nil {
+		return nil
+	}
 	first := firstVolume(f.granted.Plan)
 	left := f.granted.Plan.Extent(first)
 	if hasHeights := left.FloorM <= pad.FloorM && left.CeilingM >= pad.CeilingM; hasHeights && geo.SameOutline(f.granted.Plan, first, cut.Plan, 0) {
@@ -205,16 +218,16 @@ func (e *Entry) hasLeftItsPad() bool { return e.hasFlown() && !e.saysGroundAtPad
 func (e *Entry) hasFlown() bool { return e.heard != 0 }
 
 // closingPad is that of a commit's plan. Raw reservations and standard intents have no take-off that the index knows of.
-func (c *Commit) closingPad(s *state, r *request, p *geo.Plan) []*Entry {
+func (c *Commit) closingPad(s *state, r *request, p *geo.Plan) (closures []*Entry, isKnown bool) {
 	if c.Source != FromFlight || r.rivalry.underWay && !s.get(r.self).saysGroundAtPad(p, nil) {
-		return nil
+		return nil, true
 	}
 	return s.closingPad(r.self, p, nil)
 }
 
 // delayFromClosedPad returns the delay below which a survey's take-off is over, if its pad is closed. Otherwise it returns zero.
 func (c *Commit) delayFromClosedPad(s *state, v *survey) int64 {
-	if len(c.closingPad(s, &v.request, v.firstShape().Plan)) == 0 {
+	if closures, isKnown := c.closingPad(s, &v.request, v.firstShape().Plan); isKnown && len(closures) == 0 {
 		return 0
 	}
 	return delayToTakeOff(v.asked, v.from, s.takeOffsOverBy())

@@ -1,12 +1,12 @@
 package index
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -53,10 +53,50 @@ func TestAClosureOverALargeFirstVolumeRefusesALateDrone(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALateDroneLeavesAClosureOverPartOfAVeryWideFirstVolume(t *testing.T) {
+// comb has too many vertices to be kept.
+func comb(northM, lengthM float64) geo.Volume {
+	v := rectangle(0, northM, lengthM, 60, 0, minute)
+	v.Polygon = []geo.LngLat{at(lengthM, northM), at(0, northM)}
+	for i := range placeVertices + 1 {
+		v.Polygon = append(v.Polygon, at(lengthM*float64(i)/placeVertices, northM+lengthM/100*float64(1+i%2)))
+	}
+	return v
+}
+
+func TestAClosureOverAnyPartOfAWideFirstVolumeRefusesALateDrone(t *testing.T) {
+	for _, first := range []geo.Volume{rectangle(0, 1000, 12_000, 60, 0, minute), comb(1000, 12_000)} {
+		for _, eastM := range []float64{-400, 6000, 11_900} {
+			eitherSideOfGate7(func(version func(*charter.Charter), late Outcome) {
+				p := newPool(t, version)
+				order := func(name string, northM float64) *Commit {
+					return flight(name, first, disc(1000, northM, 30, minute, hour))
+				}
+				f := p.file("a", order("f", 5000))
+				p.tick(2 * minute)
+				p.file("a", restriction("far", rectangle(20_000, 500, 500, 1000, 2*minute, hour)))
+				require.Equal(t, Done, p.Check("a", order("g", 6000)).Outcome)
+				p.file("a", restriction("fire", rectangle(eastM, 500, 500, 1000, 2*minute, hour)))
+				require.Equal(t, late, p.Check("a", order("g", 6000)).Outcome)
+				p.must(late, "a", &Activate{ID: f.ID})
+			})
+		}
+	}
+}
+
+func TestALateDroneIsRefusedIfItsFirstVolumeCannotBeChecked(t *testing.T) {
 	p := newPool(t)
-	f := p.file("a", flight("f", rectangle(0, 1000, 12_000, 60, 0, minute), disc(1000, 5000, 30, minute, hour)))
+	strip := rectangle(0, 1000, 12_000, 60, 0, minute)
+	f := p.file("a", flight("f", strip, disc(1000, 5000, 30, minute, hour)))
 	p.tick(2 * minute)
-	p.file("a", restriction("fire", rectangle(6000, 500, 7000, 1000, 2*minute, hour)))
-	known.Issue(t, p.send("a", p.fresh(&Activate{ID: f.ID})).Outcome == Refused, "a drone that may stand in a restriction was cleared to take off")
+	p.must(Invalid, "a", flight("vast", comb(10_000, 600_000), disc(1000, 6000, 30, minute, hour)))
+	p.file("b", flight("gone", disc(1000, 22_000, 100, 0, 3*minute), disc(0, -9000, 100, 3*minute, hour)))
+	p.tick(4 * minute)
+	begun := comb(20_000, 600_000)
+	begun.End += hour
+	p.file("a", flight("cut", begun)) // It loses its past, and has no pad that could be kept.
+	for i := range wideStartWork / hitWork {
+		p.file("a", restriction(fmt.Sprint("fire ", i), disc(5*float64(i), 1030, 10, 4*minute, hour)))
+	}
+	p.must(Invalid, "a", flight("g", strip, disc(1000, 6000, 30, minute, hour)))
+	p.must(Invalid, "a", &Activate{ID: f.ID})
 }
