@@ -4,7 +4,7 @@
 
 **Cause.** A line's first point was taken for the take-off, though the flight had taken off elsewhere.
 
-**Fix.** For a flight under way, it is so only if the present plan begins there, at that level. A detour of such a route is still drawn as if the flight were on the ground.
+**Fix.** For a flight under way, it is so only if the present plan begins there, at that level. [Its detour](a-detours-start-passed-for-the-take-off.md) was missed.
 
 **Cost.** A change of a route that trusts its take-off reads the flight first, which takes a barrier.
 

@@ -40,6 +40,17 @@ func FlyAloft(r *Request, terrain *heights.Terrain) ([]Flight, error) {
 	return flights, err
 }
 
+// FlyAfter returns a route's first flight, as a drone that is flying the current plan would be granted it.
+func FlyAfter(current *geo.Plan, r *Request, terrain *heights.Terrain) (Flight, error) {
+	flights, err := FlyAloft(r, terrain)
+	if err != nil {
+		return Flight{}, err
+	}
+	first := flights[0]
+	first.Plan, err = first.UnderEveryReading(current)
+	return first, err
+}
+
 // firstDoubt returns why a flight's plan may not contain the flight, or nil.
 func (f *flight) firstDoubt() error {
 	switch {

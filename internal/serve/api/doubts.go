@@ -28,6 +28,9 @@ func (c *Call) settleDoubt(ctx context.Context, flight string, request *provider
 	}
 	asFirstRead := append([]*geo.Plan{request.Plan}, request.Alternatives...)
 	c.flying, request.Plan, request.Alternatives, request.Routes = current, nil, nil, nil
+	if request.Detour != nil {
+		request.Detour.SetFlying(current)
+	}
 	err = c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
 	if situation == provider.Repeated { // It keeps its fingerprint. But with the flight's present token it is a change, and needs the wider plans.
 		request.AsWritten = asFirstRead

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -131,22 +132,43 @@ func TestAnActivatedFlightHoldsItsClimbWhileItMayStandOnItsPad(t *testing.T) {
 	require.Less(t, volumes[len(volumes)-1].FloorM, -420.0, "it may land on the lowest ground on Earth")
 }
 
+// overAValley goes from one longitude to another, 40 m above a take-off that is 100 m above the lowest ground.
+func overAValley(from, to float64, depart time.Time) client.FlightRequest {
+	return client.FlightRequest{Route: &client.Route{
+		Waypoints: [][]float64{{from, 0, 40}, {to, 0, 40}}, Above: client.AboveTakeoff, HomeAltitudeM: new(400.0), GroundM: []float64{300, 405},
+		TakesOff: new(true), Lands: new(true), SpeedMS: new(15.0), ClimbMS: new(3.0), Depart: depart,
+	}}
+}
+
 func TestADroneThatStandsAtItsCustomerIsNotAtItsTakeOff(t *testing.T) {
 	n, now := serveOne(t), time.Now()
-	line := func(from, to float64, depart time.Time) client.FlightRequest {
-		return client.FlightRequest{Route: &client.Route{
-			Waypoints: [][]float64{{from, 0, 40}, {to, 0, 40}}, Above: client.AboveTakeoff, HomeAltitudeM: new(400.0), GroundM: []float64{300, 405},
-			TakesOff: new(true), Lands: new(true), SpeedMS: new(15.0), ClimbMS: new(3.0), Depart: depart,
-		}}
-	}
-	file(t, n.operator, "f", line(0.05, 0.059, now.Add(-150*time.Second)))
+	file(t, n.operator, "f", overAValley(0.05, 0.059, now.Add(-150*time.Second)))
 	_, err := n.operator.Activate(t.Context(), "f")
 	require.NoError(t, err)
 	_, err = n.operator.ReportPosition(t.Context(), "f", client.Position{Point: client.LngLat{0.059, 0}, AltitudeM: 320, Time: now, Status: "ground"})
 	require.NoError(t, err)
 	standing, err := n.operator.Flight(t.Context(), "f")
 	require.NoError(t, err)
-	back, err := n.operator.Change(t.Context(), "f", standing.Token, line(0.059, 0.05, now))
+	back, err := n.operator.Change(t.Context(), "f", standing.Token, overAValley(0.059, 0.05, now))
 	require.NoError(t, err)
 	require.Less(t, back.Volumes[0].FloorM, 300.0)
+}
+
+func TestADetourFromACustomerHoldsItsClimbFromTheValley(t *testing.T) {
+	n, now, ctx := serveWithRoutes(t), time.Now(), t.Context()
+	file(t, n.operator, "f", overAValley(0.05, 0.059, now.Add(-150*time.Second)))
+	require.NoError(t, errOf(n.operator.Activate(ctx, "f")))
+	require.NoError(t, errOf(n.operator.ReportPosition(ctx, "f", client.Position{Point: client.LngLat{0.059, 0}, AltitudeM: 320, Time: now, Status: "ground"})))
+	closure := client.Volume{Circle: &client.Circle{Center: client.LngLat{0.064, 0}, RadiusM: 100}, FloorM: 0, CeilingM: 1000, Start: now, End: now.Add(time.Hour)}
+	require.NoError(t, errOf(n.owner.PutRestriction(ctx, uuid.NewString(), "", client.RestrictionRequest{Volumes: []client.Volume{closure}})))
+	standing, err := n.operator.Flight(ctx, "f")
+	require.NoError(t, err)
+	onward := overAValley(0.059, 0.069, now.Add(time.Minute))
+	onward.Detour = &client.DetourRequest{ExtraM: 1000, Take: true}
+	for range 2 { // The second is a repeat.
+		round, err := n.operator.Change(ctx, "f", standing.Token, onward)
+		require.NoError(t, err)
+		require.NotNil(t, round.Detour)
+		require.Less(t, round.Volumes[0].FloorM, 300.0)
+	}
 }
