@@ -7,7 +7,7 @@ The fixes to 34ed3f93 changed 97 test files. An independent reading of that diff
 | 1 | The known issues of `tracks` | Three cases: a last report at a rival before both nodes die, a cut from the index log at the start of a piece, and the mark for what one node heard and lost | Restored, in `losses_test.go` |
 | 2 | The fault run's stray drone | After a slow declaration, nothing checked that the hazard went | Restored |
 | 3 | `shipping`'s comparison of a backup with the book | The records that decide whether a track's gap is marked | Restored |
-| 4 | Ways out, in the fault run, the API and the console | A drone that filed plain volumes, which must now land | Restored in the API's test. Not in the console's, nor in the fault run, where it shows the bug below |
+| 4 | Ways out, in the fault run, the API and the console | A drone that filed plain volumes, which must now land | Restored in the API's test, and in the fault run once the bug below was fixed. Not in the console's |
 | 5 | `rollThroughGate` | The wait for each straggler to be ready | Restored |
 | 6 | `mesh`'s outsiders | The refusal of an unlisted key, and the ration of an outsider's streams | Not restored. The first is a change of design. The second lacks a test |
 | 7 | A repeat of a granted filing | All of the flight but its token and volumes, and a line that takes off and lands | Restored. Only `choice` and `arrivals` may differ |
@@ -26,4 +26,4 @@ The first version of the cut from the index log asked that a leg or a marked gap
 
 ## A bug that the lost input hid
 
-With plain volumes in its odd rounds, the fault run failed three times of three: [a drone that is landing is offered another landing](bugs/landing-drone-is-offered-another-landing.md). Those rounds belong in the run once that is fixed. No other restored case showed a bug.
+With plain volumes in its odd rounds, the fault run failed three times of three: [a drone that is landing is offered another landing](bugs/landing-drone-is-offered-another-landing.md). That is fixed, and those rounds are in the run. No other restored case showed a bug.

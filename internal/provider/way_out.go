@@ -53,7 +53,11 @@ func WaysOutOf(ctx context.Context, p *Provider, f *Flight, terrain *heights.Ter
 			way.Breaks = append(way.Breaks, client.BreaksClosure)
 		}
 	}
-	if slices.ContainsFunc(closures, func(closure *index.Entry) bool { return !e.IsLeaving(closure) }) {
+	// A way that lies within the old plan is granted as a plain change, so the index does not know it for a way out.
+	isLeft := func(closure *index.Entry) bool {
+		return e.IsLeaving(closure) || ways.Leaving != nil && closure.Granted < e.Granted && detour.EndsClearOf(ways.Leaving, closure.Plan)
+	}
+	if slices.ContainsFunc(closures, func(closure *index.Entry) bool { return !isLeft(closure) }) {
 		ways.Offer, ways.Unknown = p.offerWayOut(ctx, e, closures, origin, terrain)
 	}
 	return ways

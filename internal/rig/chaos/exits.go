@@ -31,6 +31,7 @@ func (s *street) leave(ctx context.Context, stop <-chan struct{}, j *journal) {
 }
 
 // exitRound closes 500 m round a point that is 300 m north of a hovering drone, whose shortest exit is then about 250 m south.
+// In odd rounds it files plain volumes, which say nothing of the ground, so it must land.
 func (s *street) exitRound(ctx context.Context, round int, j *journal) error {
 	const slots, apartDegrees, degreeM, altitudeM = 400, 0.1, 111_000, 500
 	authority, home := s.providers[0].unrecorded, s.providers[rand.N(len(s.providers))].unrecorded
@@ -41,7 +42,20 @@ func (s *street) exitRound(ctx context.Context, round int, j *journal) error {
 		Waypoints: [][]float64{here, here}, Stops: []client.Stop{{HoverS: 600}}, Above: client.AboveEllipsoid, GroundM: []float64{400, 410},
 		TakesOff: new(false), Lands: new(false), SpeedMS: new(10.0), Depart: now,
 	}
-	if _, err := home.File(ctx, flight, client.FlightRequest{Route: hover}); err != nil {
+	request, mustLand := client.FlightRequest{Route: hover}, false
+	if round%2 == 1 {
+		status, err := home.Status(ctx)
+		if err != nil {
+			return err
+		}
+		mustLand = status.Upgrade != nil && status.Upgrade.PoolVersion >= 7 // Until then, no node is told that a plan is a way out.
+	}
+	if mustLand {
+		request = planOf(client.Volume{
+			Circle: &client.Circle{Center: drone, RadiusM: 30}, FloorM: altitudeM - 20, CeilingM: altitudeM + 20, Start: now, End: now.Add(10 * time.Minute),
+		})
+	}
+	if _, err := home.File(ctx, flight, request); err != nil {
 		return err
 	}
 	defer func() { _, _ = home.End(ctx, flight) }()
@@ -64,6 +78,9 @@ func (s *street) exitRound(ctx context.Context, round int, j *journal) error {
 		return err
 	}
 	way := leaving.WayOut
+	if mustLand && way.Kind != client.WayLanding {
+		return wrongAnswer{fmt.Errorf("%s was given an exit over unknown ground: %+v", flight, way.Waypoints)}
+	}
 	if southM := degreeM * (drone[1] - way.Waypoints[len(way.Waypoints)-1][1]); way.Kind == client.WayExit && (southM < 230 || way.DistanceM > 300) {
 		return wrongAnswer{fmt.Errorf("%s was given an exit that is not the shortest, or not out: %+v", flight, way.Waypoints)}
 	}

@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
-func TestKnownIssueADroneThatIsLandingIsOfferedAnotherLanding(t *testing.T) {
+func TestADroneThatIsLandingIsOfferedNoOtherLandingUntilANewClosureComes(t *testing.T) {
 	n, ctx, hover := serveWithRoutes(t), t.Context(), pad(1)
 	here := hover.Circle.Center
 	hover.Circle, hover.FloorM, hover.CeilingM = &client.Circle{Center: here, RadiusM: 30}, 480, 520
@@ -27,5 +26,14 @@ func TestKnownIssueADroneThatIsLandingIsOfferedAnotherLanding(t *testing.T) {
 	read, err := n.operator.Flight(ctx, "f")
 	require.NoError(t, err)
 	require.NotNil(t, read.Leaving)
-	known.Issue(t, read.WayOut == nil, "it is still offered %+v", read.WayOut)
+	require.Nil(t, read.WayOut)
+	repeat, err := n.operator.Exit(ctx, "f")
+	require.NoError(t, err)
+	require.Equal(t, landing.Token, repeat.Token)
+
+	require.NoError(t, errOf(n.owner.PutRestriction(ctx, uuid.NewString(), "", client.RestrictionRequest{Volumes: []client.Volume{hover}})))
+	require.NoError(t, errOf(n.operator.ReportPosition(ctx, "f", client.Position{Point: here, AltitudeM: 500, Time: time.Now()})))
+	read, err = n.operator.Flight(ctx, "f")
+	require.NoError(t, err)
+	require.NotNil(t, read.WayOut)
 }
