@@ -4,6 +4,7 @@ package provider
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/route"
 )
 
 // wayOutWork bounds the search for the closures' edges, at about a nanosecond a unit.
@@ -88,6 +90,22 @@ func (p *Provider) offerWayOut(ctx context.Context, e *index.Entry, closures []*
 		}
 	}
 	return nil, nil
+}
+
+// locate says in a change where its drone is, if that needs a way out, and how much room it needs to turn.
+// The route that it was last granted says what the aircraft is, so a copter cannot claim wings as it asks for the room.
+func (p *Provider) locate(ctx context.Context, reader *index.Reader, change *index.Commit) error {
+	if err := p.Reports.Locate(reader, change); err != nil || change.Drone == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, adviceTime)
+	defer cancel()
+	if e := p.index.Get(change.ID); e != nil {
+		if origin, _ := p.originOf(ctx, e); origin.Route != nil { // A book that is down must not keep a copter from leaving.
+			change.TurnM = uint32(min(route.TurnM((*route.Request)(origin.Route)), math.MaxUint16))
+		}
+	}
+	return nil
 }
 
 // keepsDirections reports whether every node takes the directions of a way out. Delete it once the oldest live version is 7.

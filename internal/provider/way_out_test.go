@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/pads"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -200,18 +199,27 @@ func TestANodeThatHasMissedAReportOffersNoWayOutFromAnOlderOne(t *testing.T) {
 	})
 }
 
-func TestKnownIssueACaughtAeroplaneCannotTurnAway(t *testing.T) {
-	inPool(t, options{BookVersion: 6}, func(w world) {
-		a := w.Node("alpha-1")
-		var back client.Route
-		w.caughtBy(a, func(r *client.Route) {
-			r.Aircraft, r.SpeedMS, r.Waypoints[0][0], r.Depart = "aeroplane", new(20.0), 0.001, time.Now().Add(-50*time.Second)
-			back = *r
-		})
-		back.Waypoints, back.MarginM, back.Depart = [][]float64{{0.0105, 0, 125}, {0.001, 0, 125}}, new(5.0), time.Now()
-		flights, err := route.FlyAloft((*route.Request)(&back), nil)
-		require.NoError(w, err)
-		_, _, err = a.File(w.ctx(), operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: flights[0].Plan}))
-		known.Issue(w, err == nil, "it cannot turn back to the nearest edge: %v", err)
-	})
+func TestOnlyAnAircraftThatWasGrantedWingsHasRoomToTurnAway(t *testing.T) {
+	for _, aircraft := range []string{"aeroplane", "vtol", "copter"} {
+		for _, speedMS := range []float64{15, 20, 30} {
+			inPool(t, options{BookVersion: 6}, func(w world) {
+				a := w.Node("alpha-1")
+				var back client.Route
+				w.caughtBy(a, func(r *client.Route) {
+					r.Aircraft, r.SpeedMS, r.Waypoints[0][0], r.Depart = aircraft, &speedMS, 0.001, time.Now().Add(-time.Duration(1000/speedMS)*time.Second)
+					back = *r
+				})
+				turnsTo := func(lng, lat float64) bool {
+					back.Aircraft, back.Waypoints, back.Depart = "aeroplane", [][]float64{{0.0105, 0, 125}, {lng, lat, 125}}, time.Now()
+					flights, err := route.FlyAloft((*route.Request)(&back), nil)
+					require.NoError(w, err)
+					_, _, err = a.File(w.ctx(), operator, "f", replacing(w.read(a, "f"), &provider.Request{Plan: flights[0].Plan}))
+					return err == nil
+				}
+				require.False(w, turnsTo(0.04, 0.015), "%s at %v crosses the closure", aircraft, speedMS)
+				require.Equal(w, aircraft != "copter", turnsTo(0.0105, 0.02), "%s at %v turns north", aircraft, speedMS)
+				require.Equal(w, aircraft != "copter", turnsTo(-0.01, 0), "%s at %v turns back", aircraft, speedMS)
+			})
+		}
+	}
 }

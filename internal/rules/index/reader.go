@@ -50,7 +50,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	s, present := r.s, r.s.shownPresent.Load()
 	id, old := s.own(party, c.ID)
 	dry := &Commit{ID: id, Source: c.Source, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, AnswerBy: c.AnswerBy}
-	dry.Drone = c.Drone
+	dry.Drone, dry.TurnM = c.Drone, c.TurnM
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}

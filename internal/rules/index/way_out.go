@@ -41,12 +41,16 @@ type exit struct {
 	closure Token
 	from    Fix
 	since   int64
+	turnM   uint32
 }
 
 func (x *exit) fields(k *codec) {
 	k.array(x.closure[:])
 	x.from.fields(k)
 	number(k, &x.since)
+	if k.gated >= 7 {
+		number(k, &x.turnM)
+	}
 }
 
 // Trapped returns a Commit's Drone, given a flight's latest report and how long ago that came.
@@ -115,6 +119,7 @@ func (e *Entry) traps(drone Fix, present int64, m *geo.Meter) bool {
 type wayOut struct {
 	flight  *Entry
 	drone   Fix
+	turnM   uint32
 	present int64
 	meter   *geo.Meter
 	version versions.Pool
@@ -124,7 +129,7 @@ type wayOut struct {
 }
 
 // newWayOut returns nil unless the flight's place bears out where the commit says that its drone is. The flight may be nil.
-func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
+func newWayOut(s *state, flight *Entry, drone Fix, turnM uint32) *wayOut {
 	if s.version() < 5 || flight == nil {
 		return nil
 	}
@@ -139,8 +144,11 @@ func newWayOut(s *state, flight *Entry, drone Fix) *wayOut {
 	if !drone.valid() || !slices.ContainsFunc(flight.Places, bearsOut) {
 		return nil
 	}
+	if s.version() < 7 {
+		turnM = 0
+	}
 	return &wayOut{
-		flight: flight, drone: drone, present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork),
+		flight: flight, drone: drone, turnM: min(turnM, maxTurnM), present: s.shownPresent.Load(), meter: geo.NewMeter(wayOutWork),
 		version: s.version(), rooms: map[Token]*geo.Plan{},
 	}
 }
@@ -223,7 +231,7 @@ func (w *wayOut) exitFrom(closure *Entry) exit {
 	if at := slices.IndexFunc(w.flight.exits, func(x exit) bool { return x.closure == closure.Token }); at >= 0 {
 		return w.flight.exits[at]
 	}
-	return exit{closure.Token, w.drone, w.present}
+	return exit{closure.Token, w.drone, w.present, w.turnM}
 }
 
 // exits returns the flight's, once the plan that was judged last is granted.

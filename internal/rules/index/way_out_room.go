@@ -15,6 +15,8 @@ import (
 const (
 	// roomMarginM is what the room has round the drone, and to each side of a way.
 	roomMarginM = 75
+	// An aircraft with wings has that margin and its commit's TurnM, up to maxTurnM.
+	maxTurnM = 2000
 	// roomAboveM is how far above the drone the room reaches. It goes down to the ground.
 	roomAboveM = 40
 	// The room lasts for roomLife, and for as long as its longest way takes at slowestMS.
@@ -120,7 +122,8 @@ func (x exit) column(from int64) []geo.Volume {
 
 // room returns the sky in which the drone leaves a closure or lands, from a time on. It means nothing once m is over.
 func (x exit) room(closure *geo.Plan, from int64, m *geo.Meter) []geo.Volume {
-	room, longestM := []geo.Volume{x.from.around(roomMarginM, roomAboveM)}, int64(0)
+	marginM := roomMarginM + int64(x.turnM)
+	room, longestM := []geo.Volume{x.from.around(int(marginM), roomAboveM)}, int64(0)
 	c := compassAt(x.from)
 	var edgesM [headings]int64
 	if max(x.from.Lat, -x.from.Lat) < polarLat {
@@ -131,8 +134,8 @@ func (x exit) room(closure *geo.Plan, from int64, m *geo.Meter) []geo.Volume {
 		if behindM := turned(headings / 2); edgeM == 0 || behindM != 0 && edgeM > stepFrom(behindM) {
 			continue
 		}
-		lengthM := max(edgeM, turned(1), turned(headings-1)) + roomMarginM // It serves the headings between it and the next too.
-		room, longestM = append(room, c.way(heading, lengthM)), max(longestM, lengthM)
+		lengthM := max(edgeM, turned(1), turned(headings-1)) + marginM // It serves the headings between it and the next too.
+		room, longestM = append(room, c.way(heading, lengthM, marginM)), max(longestM, lengthM)
 	}
 	until := x.since + roomLife + longestM/slowestMS*second
 	if until <= from {
@@ -145,9 +148,9 @@ func (x exit) room(closure *geo.Plan, from int64, m *geo.Meter) []geo.Volume {
 }
 
 // way returns the outline of a corridor along a heading, which widens to meet those on either side.
-func (c compass) way(heading int, lengthM int64) (v geo.Volume) {
-	halfM := roomMarginM + lengthM/10
-	for _, corner := range [][2]int64{{0, -roomMarginM}, {0, roomMarginM}, {lengthM, halfM}, {lengthM, -halfM}} {
+func (c compass) way(heading int, lengthM, marginM int64) (v geo.Volume) {
+	halfM := marginM + lengthM/10
+	for _, corner := range [][2]int64{{0, -marginM}, {0, marginM}, {lengthM, halfM}, {lengthM, -halfM}} {
 		v.Polygon = append(v.Polygon, cornerOf(c.to(heading, corner[0], corner[1])))
 	}
 	return v

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/versions"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -166,5 +167,25 @@ func TestAWayOutCountsAReportsAgeFromItsArrival(t *testing.T) {
 		p.tick(waited)
 		drone := p.Reader(t.Context()).Trapped(f.ID, Report{Point: at(1000, 1000), AltitudeM: 50, Time: t0 - 20*second}, p.Present()-t0)
 		require.Equal(t, waited == 15*second, drone != nil)
+	}
+}
+
+func TestTheRoomToTurnIsBoundedAndNeverGrows(t *testing.T) {
+	circling := func(p pool, f *Entry, radiusM float64, turnM uint32) *Commit {
+		c := p.turn(f, 1000, low(disc(1000, 1000, radiusM, 0, 2*minute)))
+		c.TurnM = turnM
+		return c
+	}
+	for version, outcome := range map[versions.Pool]Outcome{6: Refused, 7: Done} {
+		p := newPool(t, func(c *charter.Charter) { c.SetInForce(version) })
+		f := p.eastbound()
+		p.file("a", restriction("fire", disc(5000, 1000, 4300, 0, hour)))
+		p.must(Refused, "a", circling(p, f, 300, 0))
+		p.must(Refused, "a", circling(p, f, 2*maxTurnM, 3*maxTurnM))
+		p.must(outcome, "a", circling(p, f, 300, 300))
+		p.reload()
+		p.must(Refused, "a", circling(p, f, 600, 600))
+		p.must(outcome, "a", circling(p, f, 350, 0))
+		require.NoError(t, p.Verify())
 	}
 }

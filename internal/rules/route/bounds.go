@@ -86,6 +86,30 @@ func BoundsOf(r *Request, terrain *heights.Terrain) Bounds {
 	return b
 }
 
+// TurnM returns how far from its place the volumes of a route's aircraft may reach, beyond their margin, as it sets off
+// on another heading. That is zero unless it may have wings.
+func TurnM(r *Request) float64 {
+	f, err := r.firstFlight(nil)
+	if err != nil || f.onlyHovers() {
+		return 0
+	}
+	speedMS := f.leastSpeedMS()
+	f.aloft, f.hasLeft = true, true
+	_ = f.fly() // It may stop for want of the terrain, which changes no speed.
+	if !f.may(mission.Winged) {
+		return 0
+	}
+	for _, m := range f.moves {
+		if m.speedMS.high > speedMS {
+			speedMS = m.speedMS.high
+		}
+	}
+	return turnReach * (2*turnRadiusAt(speedMS*(1+f.tolerance)) + speedMS*beforeTurnS)
+}
+
+// turnReach allows for the corners of a volume round a circle, and beforeTurnS for a leg on which the order reaches the aircraft.
+const turnReach, beforeTurnS = 1.5, 4
+
 // asItsAutopilotFlies returns the mission that a flown line becomes, if it becomes one, and otherwise the flight itself.
 func (f *flight) asItsAutopilotFlies() *flight {
 	if !f.becomesMission() {
