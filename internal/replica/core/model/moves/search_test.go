@@ -20,6 +20,7 @@ func TestNoLiarContradictsACertifiedEntry(t *testing.T) {
 			states, err := Search(b, "")
 			require.NoError(t, err)
 			require.Positive(t, states)
+			t.Logf("%d states", states)
 		})
 	}
 }

@@ -151,8 +151,8 @@ func (r *run) settled(s *state, n *node, applied uint8, doubted, onWord bool) bo
 
 // handedOver reports whether a node has made every move of its provider's seat in a log, from its own first one.
 func (r *run) handedOver(n *node, id, applied uint8) bool {
-	for e := range r.entries() {
-		if r.follows(applied, e) && r.holder(e, party(id)) != id {
+	for e := range r.tree[applied].chain.all {
+		if r.holder(e, party(id)) != id {
 			return false
 		}
 	}
@@ -160,8 +160,8 @@ func (r *run) handedOver(n *node, id, applied uint8) bool {
 }
 
 func (r *run) certifiedMove(s *state, n *node) bool {
-	for e := range r.entries() {
-		if s.certified.has(e) && r.movedBy(n, e) {
+	for e := range s.certified.all {
+		if r.movedBy(n, e) {
 			return true
 		}
 	}
@@ -200,38 +200,29 @@ func (r *run) decides(applied, e uint8) (last uint8) {
 // count has some nodes acknowledge an entry, and the liar too, to a node that has applied an earlier one.
 func (r *run) count(s *state, applied, e uint8, nodes set) bool {
 	both := func(need int, counts func(id, e uint8) bool) bool {
-		current, outgoing := 0, 0
-		for id := range uint8(maxNodes) {
-			if nodes.has(id) && counts(id, applied) {
-				current++
-			}
-			if nodes.has(id) && counts(id, r.outgoing(applied)) {
-				outgoing++
-			}
-		}
-		return min(current, outgoing) >= need
+		outgoing := r.outgoing(applied)
+		return nodes.atLeast(need, applied, counts) && (outgoing == applied || nodes.atLeast(need, outgoing, counts))
 	}
 	if !both(2, func(id, e uint8) bool { return r.speaksFor(s, id, e) }) {
 		return false
 	}
 	var doubts, doubted set
-	for id := range uint8(maxNodes) {
-		if nodes.has(id) {
-			if !r.acknowledge(&s.nodes[id], e) {
-				return false
-			}
-			doubts |= s.nodes[id].doubts
+	for id := range nodes.all {
+		if !r.acknowledge(&s.nodes[id], e) {
+			return false
 		}
+		doubts |= s.nodes[id].doubts
 	}
-	for move := range r.entries() {
-		if doubts.has(move) {
-			doubted |= 1 << party(r.tree[move].kind)
-		}
+	for move := range doubts.all {
+		doubted |= 1 << party(r.tree[move].kind)
 	}
 	last := r.decides(applied, e)
 	s.committed |= r.tree[last].chain
 	if last == e {
 		s.heldByThree |= 1 << e
+	}
+	if settled := s.certified.has(last) && (last != e || s.heldByFour.has(e)); settled {
+		return true // A count would change nothing.
 	}
 	certifies := func(spare int) bool {
 		return both(3+spare, func(id, e uint8) bool {
@@ -251,12 +242,14 @@ func (r *run) count(s *state, applied, e uint8, nodes set) bool {
 
 // endDoubts forgets the dropped moves that the certified log has reached or passed.
 func (r *run) endDoubts(s *state) {
-	for e := range r.entries() {
-		for move := range r.entries() {
-			if s.certified.has(e) && r.tree[e].depth >= r.tree[move].depth {
-				for id := range s.nodes {
-					s.nodes[id].doubts &^= 1 << move
-				}
+	var deepest uint8
+	for e := range s.certified.all {
+		deepest = max(deepest, r.tree[e].depth)
+	}
+	for id := range s.nodes {
+		for move := range s.nodes[id].doubts.all {
+			if r.tree[move].depth <= deepest {
+				s.nodes[id].doubts &^= 1 << move
 			}
 		}
 	}

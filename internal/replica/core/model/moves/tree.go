@@ -18,6 +18,24 @@ type set uint8
 
 func (s set) has(i uint8) bool { return s>>i&1 == 1 }
 
+func (s set) first() uint8 { return uint8(bits.TrailingZeros8(uint8(s))) }
+
+func (s set) all(yield func(uint8) bool) {
+	for s != 0 && yield(s.first()) {
+		s &= s - 1
+	}
+}
+
+// atLeast reports whether so many nodes count at an entry. It asks no more of them than it must.
+func (s set) atLeast(need int, e uint8, counts func(id, e uint8) bool) bool {
+	for ; need > 0 && bits.OnesCount8(uint8(s)) >= need; s &= s - 1 {
+		if counts(s.first(), e) {
+			need--
+		}
+	}
+	return need == 0
+}
+
 type entry struct {
 	term, kind, parent, depth uint8
 	chain                     set   // the entry and all before it
