@@ -56,6 +56,19 @@ func EachSeed(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
 	}
 }
 
+// InParts runs each seed below count, shared among parallel subtests, so that a long test ends with the others.
+func InParts(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
+	const seedsInAPart = 100
+	for first := uint64(0); first < count; first += seedsInAPart {
+		t.Run(fmt.Sprint("from ", first), func(t *testing.T) {
+			t.Parallel()
+			for seed := first; seed < min(count, first+seedsInAPart); seed++ {
+				run(t, seed)
+			}
+		})
+	}
+}
+
 func parseSeed(t *testing.T, text string) uint64 {
 	seed, err := strconv.ParseUint(text, 10, 64)
 	require.NoError(t, err)

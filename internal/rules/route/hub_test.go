@@ -143,6 +143,7 @@ func TestDefaultSlicesClearAHub(t *testing.T) {
 // TestCompareSlicings prints the table in journal/route-slices.md.
 func TestCompareSlicings(t *testing.T) {
 	effort.NeedsLong(t)
+	t.Parallel()
 	uniform := func(seconds float64) slicing { return slicing{fineS: seconds, coarseS: seconds} }
 	target := hub{ringM: 300, hours: 1}
 	changed := func(change func(*Request)) hub { return hub{ringM: 300, hours: 1, change: change} }

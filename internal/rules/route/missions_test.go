@@ -108,6 +108,7 @@ func saved(t *testing.T, mission []command, a *aircraft, asPlan bool) string {
 }
 
 func TestVolumesContainWhatEachAutopilotFlies(t *testing.T) {
+	t.Parallel()
 	missions, points := 400, 0
 	if effort.Long() {
 		missions = 20_000
