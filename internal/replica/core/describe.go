@@ -35,7 +35,7 @@ func (c *Core) Status() Status {
 	c.describeZones(&s)
 	s.MemoryBytes, s.Slow = c.log.bytesAfter(0), c.slowParties()
 	s.Outdated, s.ForfeitedAt = c.outdated, c.commits.standingForfeit()
-	s.Stalls = c.election.stallsAmongSteady()
+	s.Stalls = c.stallsAlone()
 	s.Holder = c.Witnessed && c.holders.named()
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {

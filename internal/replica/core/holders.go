@@ -13,8 +13,8 @@ package core
 //  3. A node loses its seat only once the pool no longer names it, so that "every seat" covers the holders.
 //     A leader therefore names no node whose seat an unapplied entry may already have taken.
 //
-// holders_choose.go says whom a leader names, and holders_return.go how a node that has started uses
-// the witness. model/witness/book_test.go checks the rules.
+// holders_choose.go and holders_stalling.go say whom a leader names, and holders_return.go how a node
+// that has started uses the witness. model/witness/book_test.go checks the rules.
 //
 // Invariants:
 //
@@ -42,6 +42,8 @@ type holders struct {
 	// flowedAt is when a commit last did not wait for a holder, or rose to flowedTo.
 	flowedAt time.Duration
 	flowedTo uint64
+	// offeredAt is when this node last offered its seat because it keeps stalling.
+	offeredAt time.Duration
 }
 
 // naming is what a leader knows of the holders. It is zero at any other node.
@@ -54,6 +56,8 @@ type naming struct {
 	proposed []string // in the last petition
 	wanted   []string
 	lags     map[string]*lag
+	// choseAt is when this node last worked out wanted, and wokeAt when it last did so after it had missed a beat.
+	choseAt, wokeAt time.Duration
 }
 
 func (hd *holders) checkInvariants() {

@@ -14,6 +14,7 @@ import (
 const stuckAfter = 2 * time.Second
 
 func (hd *holders) beat() {
+	hd.beatStalling()
 	if !hd.Witnessed || hd.commit != hd.flowedTo || hd.commits.heldByMajority() <= hd.commit && !hd.seesUncommitted() {
 		hd.flowedAt, hd.flowedTo = hd.now, hd.commit
 	}

@@ -26,6 +26,8 @@ type lag struct {
 	index uint64 // an entry that a majority has held since since, and this seat lacks; or zero
 	since time.Duration
 	debt  time.Duration
+	// excused says that since has been moved once for this entry.
+	excused bool
 
 	out    bool
 	lateAt time.Duration
@@ -36,6 +38,10 @@ type lag struct {
 func (hd *holders) choose() {
 	n, all := &hd.naming, hd.view.Seats
 	n.wanted = n.wanted[:0]
+	if n.choseAt != 0 && hd.now-n.choseAt > hd.timing.heartbeat+toleratedLag {
+		n.wokeAt = hd.now
+	}
+	n.choseAt = hd.now
 	if len(all.Current) != ledger.BookSeats { // With fewer, every majority is all of them.
 		return
 	}
@@ -69,20 +75,32 @@ func (hd *holders) choose() {
 
 // watch brings a seat's lag up to date.
 func (hd *holders) watch(l *lag, seat ledger.Seat, majority uint64) {
+	// After the leader was itself stopped, a seat's answer may lie unread, or the seat may have been stopped
+	// too. So the seat's time starts afresh. That happens once for each entry, or a leader that keeps
+	// being stopped would never drop a dead seat.
+	wokeAt := hd.naming.wokeAt
+	if l.since < wokeAt && !l.out && !l.excused {
+		l.since, l.excused = hd.now, true
+	}
 	acknowledged := hd.commits.acknowledgedAt(seat)
 	if l.index != 0 && acknowledged >= l.index {
 		l.index, l.debt = 0, min(max(l.debt+hd.now-l.since-toleratedLag, 0), mostLag)
 	}
 	if l.index == 0 && acknowledged < majority {
-		l.index, l.since = majority, hd.now
+		l.index, l.since, l.excused = majority, hd.now, false
 	}
-	dueAt := l.since + toleratedLag + mostLag - l.debt
+	dueAt, stalling := l.since+toleratedLag, hd.keepsStalling(seat.Node)
+	if !stalling {
+		dueAt += mostLag - l.debt
+	}
 	switch {
-	case l.index != 0 && (hd.now >= dueAt || hd.gone(seat.Node)):
-		l.drop(hd.now)
+	case l.index != 0 && (hd.now >= dueAt || hd.gone(seat.Node, wokeAt)):
+		if l.drop(hd.now); stalling {
+			l.bench = longestBench
+		}
 	case l.out:
 		keepsUp := l.index == 0 || l.debt < mostLag && l.since > l.lateAt
-		l.out = !keepsUp || hd.gone(seat.Node) || hd.now-l.lateAt < l.bench
+		l.out = !keepsUp || hd.gone(seat.Node, 0) || hd.now-l.lateAt < l.bench
 	case l.index != 0:
 		hd.out.wake(dueAt)
 	}
@@ -100,7 +118,8 @@ func (l *lag) drop(now time.Duration) {
 }
 
 // gone reports whether a peer is not worth waiting for, since it is stopping or has long been silent.
-func (hd *holders) gone(node string) bool {
+// Silence before from does not count.
+func (hd *holders) gone(node string, from time.Duration) bool {
 	p := hd.peers.byName[node]
-	return p != nil && (p.status.GetLeaving() || hd.now-p.spokeAt >= hd.election.leaderSilence())
+	return p != nil && (p.status.GetLeaving() || hd.now-max(p.spokeAt, from) >= hd.election.leaderSilence())
 }

@@ -49,6 +49,7 @@ type Status struct {
 	// Slow lists the parties whose seats have slow disks or links, or have just stalled, which may include this node's own.
 	Slow []string
 	// Stalls says that its machine keeps stalling, and that it hears a majority of seats that are far steadier.
+	// A mirror hears only its own seat, and compares itself with that.
 	Stalls bool
 	// Outdated says that it has stopped at a gate, for lack of a newer program.
 	Outdated bool

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/stalls"
 	"github.com/airpact/airpact/internal/replica/core"
 )
 
@@ -82,7 +83,7 @@ func TestSchedulesOfABook(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		t.Parallel()
-		runBookSchedule(t, seed, bookOfThree)
+		runBookSchedule(t, seed, bookOfThree, false)
 	})
 }
 
@@ -92,19 +93,34 @@ func TestSchedulesOfABookWhoseCommandsCanWait(t *testing.T) {
 		t.Parallel()
 		s := bookOfThree
 		s.patience = 20 * time.Millisecond
-		runBookSchedule(t, seed, s)
+		runBookSchedule(t, seed, s, false)
 	})
 }
 
-func runBookSchedule(t *testing.T, seed uint64, s shape) {
+func TestSchedulesOfABookWithANodeThatKeepsStalling(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runBookSchedule(t, seed, bookOfThree, true)
+	})
+}
+
+func runBookSchedule(t *testing.T, seed uint64, s shape, stalling bool) {
 	s.nodes += int(seed % 3 / 2)
 	x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
 	x.verbose = effort.Replaying()
 	x.startAll()
 	x.startLoad(60 * time.Millisecond)
+	endStalls := func() {}
+	if stalling {
+		x.meterStalls()
+		x.run(stalls.HalfLife)
+		endStalls = x.stall(100*time.Millisecond+x.upTo(400*time.Millisecond), x.target())
+	}
 	for end := x.now + 40*time.Second; x.now < end; x.strikeBook() {
 		x.run(x.upTo([]time.Duration{200 * time.Millisecond, 2 * time.Second, 6 * time.Second}[x.rand.IntN(3)]))
 	}
+	endStalls()
 	x.heal()
 	x.cutFromPool()
 	start(x.all)
