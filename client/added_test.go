@@ -27,6 +27,7 @@ type growing struct {
 	mu             sync.Mutex
 	calls, streams map[string]int
 	spared         string
+	stalling       []string
 }
 
 const fourNodes = "https://a https://b https://c https://d"
@@ -42,6 +43,9 @@ func (g *growing) RoundTrip(r *http.Request) (*http.Response, error) {
 	if node == g.spared {
 		answer.Header.Set(client.SeatHeader, "1")
 		answer.Header.Set(client.SpareHeader, "15")
+	}
+	if slices.Contains(g.stalling, node) {
+		answer.Header.Set(client.SpareHeader, "100")
 	}
 	switch r.URL.Path {
 	case "/healthz":
