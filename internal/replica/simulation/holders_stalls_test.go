@@ -54,7 +54,7 @@ func TestAHolderThatKeepsStallingStandsInForOneThatDies(t *testing.T) {
 }
 
 func TestNodesThatStallTogetherKeepTheirRoles(t *testing.T) {
-	eachMeteredBook(t, 2, func(t *testing.T, w *world, a, b, c *node) {
+	eachMeteredBook(t, 2, func(t *testing.T, w *world, _, _, _ *node) {
 		for _, n := range w.all {
 			n.syncTakes = 5 * time.Millisecond
 		}
