@@ -91,8 +91,11 @@ func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
 	if next <= now { // That leg waits for the clocks to agree.
 		next = now + resend
 	}
+	if len(e.LegsAwaited(w.legs, at)) > 0 { // A report can bring the drone to one of them, and wakes nobody.
+		next = min(next, now+resend)
+	}
 	// The operator is told by the present, since the clock that holds custody back may be the wrong one.
-	if due := e.NextCustodian(w.legs, e.CustodyTime(now, now)); due != w.due {
+	if due := p.index.NextCustodian(e, w.legs, e.CustodyTime(now, now)); due != w.due {
 		w.due, w.dueSince, w.sent = due, now, 0
 	}
 	// The present, unlike the node's clock, moves only as the node sees the log.
@@ -104,7 +107,7 @@ func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
 	}
 	w.overdue = overdue
 	switch {
-	case e.Custodian != p.id && e.NextCustodian(w.legs, at) == p.id:
+	case e.Custodian != p.id && p.index.NextCustodian(e, w.legs, at) == p.id:
 		return min(next, t.act(w, w.dueSince, now, func() index.Command { return &index.Handoff{ID: e.ID, At: at} }))
 	case waiting && !overdue && p.flights.Owns(e):
 		return min(next, now+resend)

@@ -98,6 +98,23 @@ func TestAChangedPlanMovesTheHandoff(t *testing.T) {
 	})
 }
 
+func TestAStrayIsHandedOverOnlyOnceItHasCrossed(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		history := custodyAt(a)
+		w.launch(a, w.plan(0, leg, 0.097, 0.103, 0.12, 0.12, 0.12))
+		for range 25 {
+			w.report(a, at(0.0995))
+			w.wait(time.Second)
+		}
+		require.Empty(w, history.passed())
+		require.Empty(w, w.read(a, "f").HandoffOverdue)
+		w.report(a, at(0.1005)) // Its hazard holds this already, so the report makes no change that a node would hear of.
+		w.wait(time.Second)
+		require.Equal(w, []string{"bravo"}, history.passed())
+	})
+}
+
 func TestWrongClocksNeitherFlapNorStopAHandoff(t *testing.T) {
 	for _, offset := range []time.Duration{-24 * time.Hour, -time.Second, 1500 * time.Millisecond, 24 * time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {

@@ -114,6 +114,8 @@ func TestACustodiansRepeatGetsItsAnswerAfterCustodyHasPassed(t *testing.T) {
 		first := b.Index.Seq()
 		declared, err := declare("alarm", 0)
 		require.NoError(w, err)
+		w.until(24 * time.Second)
+		w.report(w.Node("alpha-1"), at(inAlpha))
 		w.until(25 * time.Second)
 		require.Equal(w, "alpha", b.Index.Get(id).Custodian)
 

@@ -76,6 +76,9 @@ func (r *Regions) stops(p *Plan) []stop {
 	for i := range stops {
 		o := p.outline(i, new(room))
 		middle := o.middle()
+		if !r.version6 {
+			middle = o.ownPointNear(middle)
+		}
 		stops[i] = stop{i, p.volumes[i].start, middle, r.holding(middle, p.Box(i))}
 	}
 	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.time, b.time) })
@@ -95,6 +98,15 @@ func (r *Regions) stops(p *Plan) []stop {
 	return stops
 }
 
+// ownPointNear returns p if the outline holds it, and otherwise the nearest corner. The mean of a
+// bent corridor's corners lies off the corridor, perhaps in the very region that it goes round.
+func (o *outline) ownPointNear(p vec) vec {
+	if o.isCircle() || o.holds(p) {
+		return p
+	}
+	return slices.MaxFunc(o.ring, func(a, b vec) int { return cmp.Compare(a.dot(p), b.dot(p)) })
+}
+
 // hasLeft reports whether a flight that was in a region is out of it at s, whose
 // middle is elsewhere. Landing just over the border is leaving.
 func (r *Regions) hasLeft(region int, p *Plan, s stop, landing bool) bool {
@@ -102,14 +114,21 @@ func (r *Regions) hasLeft(region int, p *Plan, s stop, landing bool) bool {
 	if region == outside || !r.near(region, s.middle, box, strayMiddleM) {
 		return true
 	}
-	isDeepIn := func(area *Plan) bool { return area.kept[0].holdsAllWithin(s.middle, strayMiddleM) }
-	if r.yields && r.anyOf(s.region, box, isDeepIn) {
+	if r.yields && r.isOverlaid(region, s, box) {
 		return true
 	}
 	if landing {
 		return !r.overlaps(region, p, s.volume)
 	}
 	return !r.anyOf(region, box.Grown(strayM+1), func(area *Plan) bool { return outlinesWithin(p, s.volume, area, 0, strayM) })
+}
+
+// isOverlaid reports whether s is where its own region lies over another, as a hub's polygon does over a rival's city.
+func (r *Regions) isOverlaid(region int, s stop, box Box) bool {
+	if r.version6 {
+		return r.anyOf(s.region, box, func(area *Plan) bool { return area.kept[0].holdsAllWithin(s.middle, strayMiddleM) })
+	}
+	return r.near(region, s.middle, box, 0)
 }
 
 // farEnd finds where a flight begins or ends when its first or last volume, s,

@@ -20,9 +20,11 @@ type Regions struct {
 	parts *boxTree[regionPart]
 	// home is the ordinal of a region that comes before all others, or else outside.
 	home int
-	// yields says that a flight leaves a region on going deep into an earlier one that overlaps it.
+	// yields says that a flight leaves a region on going into an earlier one that overlaps it.
 	yields bool
-	// views has what For returns, by home + 1.
+	// version6 says that Legs follows the rules from before pool version 7.
+	version6 bool
+	// views has what For returns, by home + 1, and then the same for ForVersion6.
 	views []Regions
 }
 
@@ -60,9 +62,9 @@ func NewRegions(regions []Region) (*Regions, error) {
 		}
 		parts = append(parts, boxed[regionPart]{area.Box(0), regionPart{slices.Index(r.ids, region.ID), area}})
 	}
-	r.parts, r.views = newBoxTree(parts), make([]Regions, len(r.ids)+1)
+	r.parts, r.views = newBoxTree(parts), make([]Regions, 2*(len(r.ids)+1))
 	for k := range r.views {
-		r.views[k] = Regions{ids: r.ids, parts: r.parts, home: k - 1, yields: true, views: r.views}
+		r.views[k] = Regions{ids: r.ids, parts: r.parts, home: k%(len(r.ids)+1) - 1, yields: true, version6: k > len(r.ids), views: r.views}
 	}
 	return r, nil
 }
@@ -70,6 +72,11 @@ func NewRegions(regions []Region) (*Regions, error) {
 // For returns the regions as a provider's flights meet them: its own comes first. It
 // returns the same pointer each time.
 func (r *Regions) For(provider string) *Regions { return &r.views[slices.Index(r.ids, provider)+1] }
+
+// ForVersion6 is For, with the legs that plans had before pool version 7.
+func (r *Regions) ForVersion6(provider string) *Regions {
+	return &r.views[len(r.ids)+slices.Index(r.ids, provider)+2]
+}
 
 // precedes reports whether a place that two regions hold belongs to the first.
 func (r *Regions) precedes(first, second int) bool {
@@ -137,6 +144,11 @@ func (r *Regions) At(at LngLat) string {
 		return ""
 	}
 	return r.id(r.holding(at.point(), boxAround([]LngLat{at})))
+}
+
+// IsWithin reports whether a valid position is within metres of the region with this id.
+func (r *Regions) IsWithin(id string, at LngLat, metres float64) bool {
+	return r.near(slices.Index(r.ids, id), at.point(), boxAround([]LngLat{at}), metres)
 }
 
 func (r *Regions) id(ordinal int) string {

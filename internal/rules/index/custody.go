@@ -1,6 +1,20 @@
 package index
 
-import "github.com/airpact/airpact/internal/rules/geo"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/airpact/airpact/internal/base/versions"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// approachM is how near a region a conforming drone must be for custody to pass. It allows
+// for a place's rounding, and for the drift at which a drone is logged again.
+const approachM = 1000
+
+// custodyFollowsDrones reports whether custody waits for a drone, and whether legs keep to
+// regions that their volumes touch. Delete it once the oldest live version is 7.
+func custodyFollowsDrones(v versions.Pool) bool { return v >= 7 }
 
 // DueCustodian names the provider that should have custody of a flight with
 // these legs at a time: that of the last leg to have started. Before the first
@@ -18,13 +32,63 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 	return due
 }
 
-// NextCustodian is DueCustodian for a flight that may have been given a new plan on its way. Until that
-// begins, its drone is still where it was, so custody stays. That is not so of a handoff which a false present made.
-func (e *Entry) NextCustodian(legs []geo.Leg, at int64) string {
-	if begins, _ := e.Plan.Span(); e.CustodySince <= at && at < begins {
+// NextCustodian names the provider that should have custody at a time of a flight with these legs.
+func (x *Index) NextCustodian(e *Entry, legs []geo.Leg, at int64) string {
+	return e.nextCustodian(x.state.Load().rules.Load(), legs, at)
+}
+
+// A plan says only when a drone may enter a region. One that is late or in trouble can be kilometres
+// short, and the next provider would get its exact positions while the desk beneath it lost them. So
+// custody passes to the latest leg that has begun and that the drone has reached. It never goes
+// back, unless a false present made the last handoff.
+func (e *Entry) nextCustodian(r *rules, legs []geo.Leg, at int64) string {
+	v := r.charter.InForce()
+	begins, _ := e.Plan.Span()
+	switch {
+	case v < 5, at < e.CustodySince:
+		return DueCustodian(e.Owner, legs, at)
+	case at < begins: // Until a new plan begins, the drone is still where it was.
 		return e.Custodian
+	case !custodyFollowsDrones(v):
+		return DueCustodian(e.Owner, legs, at)
 	}
-	return DueCustodian(e.Owner, legs, at)
+	var unreached []string
+	for _, leg := range slices.Backward(e.LegsAwaited(legs, at)) {
+		if slices.Contains(unreached, leg.Region) {
+			continue
+		}
+		if e.hasReached(r.regionsFor(e.Owner), leg.Region, at) {
+			return cmp.Or(leg.Region, e.Owner)
+		}
+		unreached = append(unreached, leg.Region)
+	}
+	return e.Custodian
+}
+
+// LegsAwaited returns those of a flight's legs that have begun by a time, and come after its custodian's.
+func (e *Entry) LegsAwaited(legs []geo.Leg, at int64) []geo.Leg {
+	from, to := 0, 0
+	for ; to < len(legs) && legs[to].Start <= at; to++ {
+		wasDue := to == 0 || legs[to].Start <= e.CustodySince
+		if wasDue && cmp.Or(legs[to].Region, e.Owner) == e.Custodian {
+			from = to + 1
+		}
+	}
+	return legs[from:to]
+}
+
+// hasReached reports whether a flight counts as in a region whose leg has begun. One that is off nominal must have
+// reported from there. Any other is believed to keep to its plan, unless its reports put it far away.
+func (e *Entry) hasReached(regions *geo.Regions, region string, at int64) bool {
+	last := e.Places.Believed()
+	if e.State != Activated {
+		return last != nil && regions.At(last.Point()) == region
+	}
+	if last == nil || region == "" {
+		return true
+	}
+	unheard := min(max(0, at-last.Through), placeLife) / second
+	return regions.IsWithin(region, last.Point(), float64(approachM+fastMS*unheard))
 }
 
 // CustodyTime is the time by which custody is due, given Index.CustodyBy and the present. A provider may have accepted
@@ -61,12 +125,9 @@ func (c *Handoff) prepare(s *state, party string) step {
 		if s.before4.Load() {
 			at = max(at, r.entry.CustodySince)
 		}
-		legs := r.slot.legsIn(s.rules.Load().regionsFor(r.entry.Owner))
-		due := r.entry.NextCustodian(legs, at)
-		if s.version() < 5 {
-			due = DueCustodian(r.entry.Owner, legs, at)
-		}
-		if at > max(by+ClockLead, reached) || due != party {
+		rules := s.rules.Load()
+		legs := r.slot.legsIn(rules.regionsFor(r.entry.Owner))
+		if at > max(by+ClockLead, reached) || r.entry.nextCustodian(rules, legs, at) != party {
 			return because(WrongState, "custody is not due to pass to %s", party)
 		}
 		e := *r.entry
