@@ -27,6 +27,8 @@ type Status struct {
 	PlainOverlap bool      `json:"plain_overlap"`
 	Index        LogStatus `json:"index"`
 	Book         LogStatus `json:"book"`
+	// CertifiedOnly is whether the charter forbids answers that only a bare majority holds.
+	CertifiedOnly bool `json:"certified_only,omitzero"`
 	// Upgrade is nil at a node that has closed its logs.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// Events is shown only to the provider's own credential.

@@ -29,7 +29,7 @@ func (s *Server) Status() client.Status {
 	return client.Status{
 		Node: s.config.Node, Provider: s.provider.ID(), Zone: log.Zone, Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
 		Ready: index.Ready && book.Ready && !starting && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
-		Assurance: assurance, PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
+		Assurance: assurance, PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book, CertifiedOnly: pact.CertifiedOnly,
 	}
 }
 

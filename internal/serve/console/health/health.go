@@ -71,17 +71,15 @@ func Judge(nodes ...client.Status) Pool {
 		}
 	}
 	pool.Agreed = len(latest.Index.Peers) > 0
-	var zones []string
 	for _, seat := range latest.Index.Peers {
 		p := Provider{ID: seat.Party, Seat: seat.Node, Leads: seat.Node != "" && seat.Node == latest.Leader}
 		p.judge(nodes)
-		zones = append(zones, p.Zone)
 		if slices.ContainsFunc(nodes, func(n client.Status) bool { return slices.Contains(n.Index.Slow, p.ID) }) {
 			pool.Slow = append(pool.Slow, p.ID)
 		}
 		pool.Providers, pool.Agreed = append(pool.Providers, p), pool.Agreed && p.State == Agrees
 	}
-	pool.Spread, pool.Unspread = core.Spread(zones)
+	pool.Spread, pool.Unspread = spread(pool.Providers, latest.CertifiedOnly)
 	return pool
 }
 
