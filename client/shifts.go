@@ -30,6 +30,8 @@ type ShiftRequest struct {
 	// takes the first clear slot up to DelayUpToS later still, or is cancelled.
 	DelayUpToS    float64 `json:"delay_up_to_s,omitzero"`
 	CancelBlocked bool    `json:"cancel_blocked,omitzero"`
+	// Preview is that of a dry run of the same request. The shift then does no more than that showed.
+	Preview string `json:"preview,omitempty"`
 }
 
 // Shift says what became of each flight of a set. Both lists are in order of operator and id.
@@ -40,6 +42,8 @@ type Shift struct {
 	// DryRun says that nothing has changed. Repeated says that an earlier request with this id did all of this, and that nothing has moved since.
 	DryRun   bool `json:"dry_run,omitzero"`
 	Repeated bool `json:"repeated,omitzero"`
+	// Preview is given by a dry run, for ShiftRequest.Preview.
+	Preview string `json:"preview,omitempty"`
 	// Done were moved or cancelled, and Kept have the plans that they had.
 	Done []ShiftedFlight `json:"done"`
 	Kept []KeptFlight    `json:"kept"`
@@ -75,6 +79,8 @@ type KeptFlight struct {
 	// BlockedBy is a reservation, restriction or hazard in its way. Behind is its id, if that is a flight of the same operator.
 	BlockedBy string `json:"blocked_by,omitempty"`
 	Behind    string `json:"behind,omitempty"`
+	// MayMove says, in a dry run, that the shift would look for a slot within DelayUpToS for it.
+	MayMove bool `json:"may_move,omitzero"`
 }
 
 // Shift moves or cancels many flights at once. The id is the caller's own name for this shift: however
@@ -83,7 +89,7 @@ func (c *Client) Shift(ctx context.Context, id string, shift ShiftRequest) (*Shi
 	return call[Shift](ctx, c, Request{Method: http.MethodPut, Path: "/v1/shifts/" + url.PathEscape(id), Body: &shift})
 }
 
-// CheckShift is a dry run of Shift. It lists as kept every flight that cannot move by exactly ByS.
+// CheckShift is a dry run of Shift. It looks for no later slots: see KeptFlight.MayMove.
 func (c *Client) CheckShift(ctx context.Context, shift ShiftRequest) (*Shift, error) {
 	return call[Shift](ctx, c, Request{Method: http.MethodPut, Path: "/v1/shifts/check?dry_run=true", Body: &shift})
 }

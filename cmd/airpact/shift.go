@@ -136,7 +136,11 @@ func (o *operator) sayShift(shift *client.Shift, byS float64) {
 		if blocker := cmp.Or(f.Behind, f.BlockedBy); blocker != "" {
 			why = "blocked by " + blocker
 		}
-		rows = append(rows, []string{path.Join(f.Operator, f.ID), "KEPT AS IT WAS: " + why})
+		fate := "KEPT AS IT WAS: "
+		if f.MayMove {
+			fate = "would take a later slot, if there is one: "
+		}
+		rows = append(rows, []string{path.Join(f.Operator, f.ID), fate + why})
 	}
 	if len(rows) > 1 {
 		o.table(rows)

@@ -31,7 +31,7 @@ func (t *try) answer(ctx context.Context, name string, members []*member, unname
 			done = append(done, m.verdict.Entry)
 		}
 	}
-	answer := t.describe(name, members, unnamed)
+	answer := t.describe(name, members, unnamed, false)
 	if answer.Assurance, err = t.tell(ctx, done, answer); err == nil && answer.Assurance != client.Certified {
 		err = t.noteKept(ctx, members)
 	}
@@ -66,13 +66,15 @@ func (t *try) reviewKept(ctx context.Context, kept []client.KeptFlight) error {
 	return nil
 }
 
-func (t *try) describe(name string, members []*member, unnamed []string) *client.Shift {
-	answer := &client.Shift{ID: name, Unnamed: unnamed}
+func (t *try) describe(name string, members []*member, unnamed []string, isDry bool) *client.Shift {
+	answer := &client.Shift{ID: name, Unnamed: unnamed, DryRun: isDry}
 	for _, m := range members {
 		if m.verdict.Outcome.OK() {
 			answer.Done = append(answer.Done, t.describeDone(m))
 		} else {
-			answer.Kept = append(answer.Kept, t.describeKept(m))
+			kept := t.describeKept(m)
+			kept.MayMove = isDry && m.yields
+			answer.Kept = append(answer.Kept, kept)
 		}
 	}
 	return answer
@@ -179,7 +181,7 @@ func (t *try) describeKept(m *member) client.KeptFlight {
 	case v == recordLost:
 		kept.Error.Code = "record_lost"
 	case v.Outcome == index.WrongToken:
-		kept.Error = client.Problem{Code: "changed", Message: "the flight has been changed or activated since this shift began, and was left as it then was; read it"}
+		kept.Error = client.Problem{Code: "changed", Message: "the flight has been changed or activated since this shift chose it, and was left as it then was; read it"}
 	case len(v.Conflicts) > 0:
 		kept.Error.Code, kept.BlockedBy = "conflict", v.Conflicts[0].ID.String()
 		if record, _ := t.records.Any(v.Conflicts[0].ID); record != nil && record.Operator == cmp.Or(m.Operator, t.caller.Operator) { // The answer can do without it.

@@ -96,7 +96,7 @@ func (t *try) foregone(c chosen, e *index.Entry, isUndone bool) *index.Verdict {
 	switch {
 	case c.Again && t.WindowUS > 0 && !e.State.Closed(): // Even if it has moved, nothing says how far.
 		return recordLost
-	case t.head.HasDone(e), t.CancelBlocked && e.State == index.Cancelled && e.Token == c.Token && !c.WasClosed:
+	case t.head.HasDone(e), t.CancelBlocked && !c.Firm && e.State == index.Cancelled && e.Token == c.Token && !c.WasClosed:
 		return &index.Verdict{Outcome: index.Repeated, Entry: e}
 	case e.State.Closed():
 		return &index.Verdict{Outcome: index.Gone, Reason: "the flight is " + e.State.String()}
@@ -135,7 +135,7 @@ func (t *try) carryOut(ctx context.Context, open []*member) error {
 			return err
 		}
 		open = slices.DeleteFunc(slices.Clone(open), func(m *member) bool { return m.yields || !m.isBlocked() })
-		if len(open) == 0 || !t.CancelBlocked && t.WindowUS == 0 {
+		if !slices.ContainsFunc(open, t.mayYield) {
 			return nil
 		}
 		blocked := map[index.ID]bool{}
@@ -144,10 +144,12 @@ func (t *try) carryOut(ctx context.Context, open []*member) error {
 		}
 		for _, m := range open {
 			isFirstInLine := len(m.verdict.ClosedRegions) > 0 || slices.ContainsFunc(m.verdict.Conflicts, func(e *index.Entry) bool { return !blocked[e.ID] })
-			m.yields = isFirstInLine || pass >= sparingPasses
+			m.yields = t.mayYield(m) && (isFirstInLine || pass >= sparingPasses)
 		}
 	}
 }
+
+func (t *try) mayYield(m *member) bool { return !m.Firm && (t.CancelBlocked || t.WindowUS > 0) }
 
 // settle makes rounds until no member could fare better in another.
 func (t *try) settle(ctx context.Context, open []*member) error {

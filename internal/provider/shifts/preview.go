@@ -14,9 +14,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// Preview is a dry run of a new shift. It lists every flight that cannot move by exactly ByUS as kept, whatever is to become of those.
+// Preview is a dry run of a new shift. It does not look for later slots: a flight that would look for one is kept, with MayMove.
 func (d *Desk) Preview(ctx context.Context, c access.Caller, name string, r Request) (*client.Shift, error) {
-	r.CancelBlocked, r.WindowUS = false, 0
 	t, err := d.begin(ctx, writes.Call{}, c, name, r)
 	if err != nil {
 		return nil, err
@@ -38,8 +37,8 @@ func (d *Desk) Preview(ctx context.Context, c access.Caller, name string, r Requ
 	} else if t.foresee(ctx, open) != nil {
 		return nil, fail.ErrTooLong
 	}
-	answer := t.describe(name, members, unnamed)
-	answer.DryRun = true
+	answer := t.describe(name, members, unnamed, true)
+	answer.Preview = t.previewOf(members)
 	return answer, nil
 }
 
@@ -65,14 +64,18 @@ func (t *try) foresee(ctx context.Context, open []*member) error {
 		for _, other := range ahead {
 			behind[other] = append(behind[other], m)
 		}
-		if m.verdict.Outcome != index.Done {
+		if t.foreseeYielding(m); m.verdict.Outcome != index.Done {
 			staying = append(staying, m)
 		}
 	}
 	for ; len(staying) > 0; staying = staying[1:] {
 		for _, m := range behind[staying[0]] {
-			if m.verdict.Outcome == index.Done {
-				m.verdict, staying = index.Blocked(staying[0].entry), append(staying, m)
+			if m.verdict.Outcome != index.Done || m.yields {
+				continue
+			}
+			m.verdict = index.Blocked(staying[0].entry)
+			if t.foreseeYielding(m); m.verdict.Outcome != index.Done {
+				staying = append(staying, m)
 			}
 		}
 	}
@@ -82,6 +85,15 @@ func (t *try) foresee(ctx context.Context, open []*member) error {
 		})
 	}
 	return nil
+}
+
+// foreseeYielding marks a blocked member that would yield. One that would be cancelled is then in no other's way.
+func (t *try) foreseeYielding(m *member) {
+	if m.yields = m.verdict.Outcome == index.Refused && t.mayYield(m); m.yields && t.CancelBlocked {
+		after := *m.entry
+		after.State = index.Cancelled
+		m.verdict = &index.Verdict{Outcome: index.Done, Entry: &after}
+	}
 }
 
 // foreseeAlone gives a member its verdict in a sky without the old plans of those that are going, and returns the ones that it needs to go.

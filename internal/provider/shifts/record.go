@@ -34,6 +34,8 @@ type chosen struct {
 	Token     index.Token `json:"token,omitzero"`
 	Delay     int64       `json:"delay,omitzero"`
 	WasClosed bool        `json:"was_closed,omitzero"`
+	// Firm says that it moves by exactly ByUS, or keeps its plan.
+	Firm bool `json:"firm,omitzero"`
 	// Again says that a repeat chose it, after the first try's record was lost. It must not move.
 	Again bool `json:"again,omitempty"`
 }

@@ -29,6 +29,8 @@ type Request struct {
 	// A flight that cannot move by ByUS is cancelled if CancelBlocked is set, and otherwise may move up to WindowUS later still.
 	CancelBlocked bool
 	WindowUS      int64
+	// Preview, unless it is empty, is that of a dry run of the same request, and chooses the flights: see previewed.go.
+	Preview string
 }
 
 // check refuses what a caller may not ask, and puts the rest in one form.
@@ -62,18 +64,25 @@ func (r *Request) text() string {
 	if r.Filter.Area != nil {
 		area = r.Filter.Area.AppendBinary(nil)
 	}
-	return fmt.Sprintf("%q %v %v %v %v %q %v %v", r.Operator, r.ByUS, r.CancelBlocked, r.WindowUS, r.Flights == nil, r.Flights, r.Filter.During, area)
+	return fmt.Sprintf("%q %v %v %v %v %q %v %v", r.Operator, r.ByUS, r.CancelBlocked, r.WindowUS, r.Flights == nil, r.Flights, r.Filter.During, area) + r.Preview
 }
 
 // whose is the operator whose flights are chosen, or client.AllOperators.
 func (t *try) whose() string { return cmp.Or(t.Operator, t.caller.Operator) }
 
+func (t *try) covers(operator string) bool {
+	return operator == t.whose() || t.Operator == client.AllOperators
+}
+
 // choose returns the flights that the request is about, in order. It also returns the reservations
 // that it has passed over, since the book has lost whose they are. It needs both logs to be fresh.
 func (t *try) choose(ctx context.Context) (set []chosen, unnamed []string, err error) {
-	if t.Flights == nil {
+	switch {
+	case t.Request.Preview != "":
+		set, err = t.choosePreviewed(ctx)
+	case t.Flights == nil:
 		set, unnamed, err = t.chooseAmongAll(ctx)
-	} else {
+	default:
 		set, err = t.chooseByID(ctx)
 	}
 	switch {
@@ -113,7 +122,7 @@ func (t *try) chooseAmongAll(ctx context.Context) (set []chosen, unnamed []strin
 	}
 	var ids []index.ID
 	t.usage.Each(func(id index.ID, operator string) {
-		if operator == t.whose() || operator == "" || t.Operator == client.AllOperators {
+		if operator == "" || t.covers(operator) {
 			ids = append(ids, id)
 		}
 	})
@@ -129,7 +138,7 @@ func (t *try) chooseAmongAll(ctx context.Context) (set []chosen, unnamed []strin
 			return nil, nil, fail.Unavailable(fail.TheBook, err)
 		case record == nil:
 			unnamed = append(unnamed, id.String())
-		case record.Operator == t.whose() || t.Operator == client.AllOperators:
+		case t.covers(record.Operator):
 			set = append(set, t.chosenAs(record.Operator, record.Flight, e))
 		}
 	}

@@ -34,6 +34,7 @@ type shiftInput struct {
 
 	DelayUpToS    number `json:"delay_up_to_s"`
 	CancelBlocked bool   `json:"cancel_blocked"`
+	Preview       string `json:"preview"`
 }
 
 func (s *Server) putShift(ctx context.Context, c *Call) error {
@@ -56,7 +57,7 @@ func (s *Server) putShift(ctx context.Context, c *Call) error {
 }
 
 func (in *shiftInput) request(c *Call) (r shifts.Request, err error) {
-	r = shifts.Request{Operator: in.Operator, Flights: in.Flights, ByUS: int64(math.Round(in.ByS.value * 1e6)), CancelBlocked: in.CancelBlocked}
+	r = shifts.Request{Operator: in.Operator, Flights: in.Flights, ByUS: int64(math.Round(in.ByS.value * 1e6)), CancelBlocked: in.CancelBlocked, Preview: in.Preview}
 	if r.Filter, err = c.whereAndWhen(in.Area, in.Start, in.End); err != nil {
 		return r, err
 	}

@@ -439,6 +439,8 @@ export interface components {
             id: string;
             assurance?: components["schemas"]["Assurance"];
             dry_run?: boolean;
+            /** @description Given by a dry run, for the request. */
+            preview?: string;
             /** @description An earlier request with this id did all of this, and nothing has moved since. */
             repeated?: boolean;
             done: components["schemas"]["ShiftedFlight"][];
@@ -470,6 +472,8 @@ export interface components {
             delay_up_to_s?: number;
             /** @description A flight that is blocked is cancelled. */
             cancel_blocked?: boolean;
+            /** @description That of a dry run of the same request. The shift then touches only the versions that it showed, and cancels or delays further only those that it showed as blocked. */
+            preview?: string;
         };
         /** WebhookList */
         WebhookList: {
@@ -968,6 +972,8 @@ export interface components {
             blocked_by?: string;
             /** @description The id of what blocks it, if that is a flight of the same operator. */
             behind?: string;
+            /** @description In a dry run: the shift would look for a slot within `delay_up_to_s` for it. */
+            may_move?: boolean;
         };
         /** Webhook */
         Webhook: {

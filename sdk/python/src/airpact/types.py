@@ -830,6 +830,9 @@ class KeptFlight(BaseModel):
     """The id of what blocks it, if that is a flight of the same operator."""
 
     blocked_by: str | None = None
+    may_move: bool | None = None
+    """In a dry run: the shift would look for a slot within `delay_up_to_s` for it."""
+
     operator: str | None = None
 
 
@@ -839,6 +842,9 @@ class Shift(BaseModel):
     kept: list[KeptFlight]
     assurance: str | None = None
     dry_run: bool | None = None
+    preview: str | None = None
+    """Given by a dry run, for the request."""
+
     repeated: bool | None = None
     """An earlier request with this id did all of this, and nothing has moved since."""
 
@@ -868,6 +874,10 @@ class ShiftRequest(BaseModel):
     operator: str | None = None
     """For the provider's credential: whose flights, or * for all."""
 
+    preview: str | None = None
+    """That of a dry run of the same request. The shift then touches only the versions that it
+    showed, and cancels or delays further only those that it showed as blocked.
+    """
     start: datetime.datetime | None = None
 
 
