@@ -146,21 +146,38 @@ func (l List) RefuseTakeOff(ctx context.Context, flight index.ID) error {
 	if e == nil || e.Priority > 0 || e.State != index.Accepted && !l.Index.AwaitsTakeOffCheck(e) {
 		return nil
 	}
-	pad := l.Index.LatePad(e)
+	s, err := holding(ctx, stops, e.Plan, l.Index.LatePad(e))
+	if s == nil {
+		return err
+	}
+	until := time.UnixMicro(s.End).UTC().Format(time.RFC3339)
+	return fail.New(http.StatusForbidden, client.CodeGroundStop, "the provider's ground stop %s holds flights here until %s: %s",
+		s.ID, until, cmp.Or(s.Reason, "it gives no reason"))
+}
+
+// Holding returns a stop of the local book that would hold an ordinary flight with this plan, or nil.
+func (l List) Holding(ctx context.Context, plan *geo.Plan) (*Stop, error) {
+	stops, err := l.Local()
+	if err != nil {
+		return nil, err
+	}
+	return holding(ctx, stops, plan, nil)
+}
+
+// holding also looks at the pad of a drone that is late for its plan, unless that is nil.
+func holding(ctx context.Context, stops []Stop, plan, pad *geo.Plan) (*Stop, error) {
 	for _, s := range stops {
 		area, err := s.Outline()
 		if err != nil {
-			return fail.Unavailable(fail.TheBook, err)
+			return nil, fail.Unavailable(fail.TheBook, err)
 		}
 		// The pad is dated by the pool's time, which trails. A stop that has only just begun must hold it too.
 		begun := geo.Period{Start: max(s.Start, geo.Always+index.ClockLead) - index.ClockLead, End: s.End}
-		if meter := geo.LocalMeter(ctx); e.Plan.Enters(area, s.Period, meter) || pad != nil && pad.Enters(area, begun, meter) {
-			until := time.UnixMicro(s.End).UTC().Format(time.RFC3339)
-			return fail.New(http.StatusForbidden, client.CodeGroundStop, "the provider's ground stop %s holds flights here until %s: %s",
-				s.ID, until, cmp.Or(s.Reason, "it gives no reason"))
+		if meter := geo.LocalMeter(ctx); plan.Enters(area, s.Period, meter) || pad != nil && pad.Enters(area, begun, meter) {
+			return &s, nil
 		} else if meter.Over() {
-			return fail.ErrTooLong
+			return nil, fail.ErrTooLong
 		}
 	}
-	return nil
+	return nil, nil
 }

@@ -32,7 +32,9 @@ func aCardSavesTheMissionThatIsInForce(d *desk) {
 	d.screenshot("mission")
 }
 
-func TestConsoleGoesRound(t *testing.T) { atDesks(t, aBlockedRouteTakesADetour) }
+func TestConsoleGoesRound(t *testing.T) {
+	atDesks(t, aBlockedRouteTakesADetour, aCardSaysThatAFileHasADetour, aFlaggedFlightIsToldHowToGoRound, aDetourInTheAirLapsesTruly)
+}
 
 func aBlockedRouteTakesADetour(d *desk) {
 	d.file(d.rival, "wall", wallAt(client.LngLat{-97.195, 38.70}))
@@ -47,4 +49,33 @@ func aBlockedRouteTakesADetour(d *desk) {
 	require.Contains(d.t, d.sees("#verdict", "This is a detour"), "Added: 38.")
 	d.fileClear("round")
 	require.True(d.t, d.holds("round", client.LngLat{-97.2, 38.70}, 400, 0), "the pad")
+}
+
+func aCardSaysThatAFileHasADetour(d *desk) {
+	d.file(d.rival, "second-wall", wallAt(client.LngLat{-97.195, 38.74}))
+	d.openLine("kml", `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
+		<coordinates>-97.2,38.74,460 -97.19,38.74,460</coordinates></LineString></Placemark></kml>`)
+	d.press("Find a way round")
+	d.press("Go round")
+	d.fileClear("kml")
+	d.sees("#selected .mission", "This is a detour")
+}
+
+func aFlaggedFlightIsToldHowToGoRound(d *desk) {
+	d.restrict(d.file(d.own, "flagged", lineAlong(38.62, departure)))
+	d.change("flagged")
+	d.sees("#verdict", "To go round, draw or open its route again")
+}
+
+func aDetourInTheAirLapsesTruly(d *desk) {
+	d.fly("aloft", 38.56, 38.56)
+	require.NoError(d.t, errOf(d.own.Declare(patient(d.t), "aloft", client.Declaration{State: client.StateContingent})))
+	wall := wallAt(client.LngLat{-97.195, 38.50})
+	wall.Volumes[0].Start, wall.Volumes[0].CeilingM = time.Now(), 2000
+	d.file(d.rival, "third-wall", wall)
+	d.change("aloft")
+	d.typeRoute("38.50", 900)
+	d.fill(map[string]string{"time_margin_s": "900", "depart": time.Now().Add(-10 * time.Second).UTC().Format(inputLayout)})
+	d.press("Find a way round")
+	require.NotContains(d.t, d.sees("#verdict", "a departure that is over 5 s ago"), "within these limits")
 }

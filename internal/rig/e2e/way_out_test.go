@@ -55,6 +55,7 @@ func theREADMEsFlightLeavesAClosure(d *desk) {
 	closed := client.Volume{Circle: &client.Circle{Center: aheadOfIt, RadiusM: 600}, CeilingM: 2000, Start: time.Now(), End: time.Now().Add(time.Hour)}
 	require.NoError(d.t, errOf(d.provider.PutRestriction(patient(d.t), uuid.NewString(), "", client.RestrictionRequest{Volumes: []client.Volume{closed}})))
 	d.pick("caught")
+	d.sees("#selected", "No way out is on offer. One needs a report")
 	eventually(d.t, "the card offers a way out", func() error {
 		_, err := d.own.ReportPosition(patient(d.t), "caught", client.Position{Point: halfWay, AltitudeM: 491, Time: time.Now()})
 		if err == nil && d.run(`return $("#selected .way-out") === null`) == true {
@@ -64,6 +65,7 @@ func theREADMEsFlightLeavesAClosure(d *desk) {
 	})
 	d.pressIn("#selected", "Take the way out")
 	directions := d.sees("#selected .way-out", "must take its way out now: fly 2")
+	require.Regexp(d.t, `, at 5\d\d(\.\d)? m above sea level`, directions)
 	d.screenshot("way-out")
 
 	d.reload()

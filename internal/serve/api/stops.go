@@ -77,3 +77,14 @@ func appendStop(dst []byte, s stops.Stop) []byte {
 	}
 	return append(geo.AppendTimeJSON(append(dst, `,"end":`...), s.End), '}')
 }
+
+// ReadVolumes reads a body that has only a plan's volumes.
+func (c *Call) ReadVolumes() (*geo.Plan, error) {
+	var in struct {
+		Volumes volumesInput `json:"volumes"`
+	}
+	if err := c.Decode(&in); err != nil {
+		return nil, err
+	}
+	return in.Volumes.flightPlan(c.server.config.Terrain)
+}

@@ -81,6 +81,7 @@ func Mount(server *api.Server, config Config) error {
 	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
 	server.Handle("POST /console/gaps", api.Route{Serve: routeGaps})
 	server.Handle("POST /console/drone/{flight}", api.Route{Serve: c.drone})
+	server.Handle("POST /console/stopped", api.Route{Serve: c.stopped})
 	server.Handle("POST /console/sea", api.Route{Serve: seaLevel})
 	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
 	server.Handle("POST /console/held", api.Route{Serve: c.held})

@@ -1,6 +1,7 @@
 // The buttons that change, activate, end or cancel a flight, and what is known of a press that has had no answer.
 
 import { callForText, flightPath, isRefused, messageOf } from "./api";
+import { showFlight } from "./card";
 import { button, type Child, make } from "./dom";
 import { takeWayOut } from "./exit";
 import { clock, startOf } from "./format";
@@ -8,6 +9,7 @@ import { type Granted, writeUnlessChanged } from "./grant";
 import { changeFlight } from "./plan";
 import { now } from "./pool";
 import type { Flight } from "./types";
+import { reloaded, Unanswered } from "./unanswered";
 
 /** Activating a flight longer than this before it starts is taken for a slip. */
 const earlyMs = 15 * 60_000;
@@ -39,30 +41,45 @@ interface Press { action: Action; grant: string; state: string; lost?: string; g
 
 const presses = new Map<string, Press>();
 
+const unanswered = new Unanswered<{ label: string; reservation: string; grant: string; state: string }>("press", (id, { reservation }) => showFlight({ id, reservation }));
+
+function pressOf(id: string): Press | undefined {
+  const sent = unanswered.get(id);
+  const action = [activate, activateAgain, cancel, end, leave].find(({ label }) => label === sent?.label);
+  return presses.get(id) ?? (sent && action && { ...sent, action, lost: reloaded });
+}
+
 async function press(flight: Granted, action: Action, onChange: () => void): Promise<void> {
-  const { id, grant, state } = flight;
+  const { id, reservation, grant, state } = flight;
   const asked = action.question(flight);
   if (asked && !confirm(asked)) return;
   const pressed: Press = { action, grant, state };
   presses.set(id, pressed);
   onChange();
-  try {
-    // The grant is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
-    await writeUnlessChanged({ ...flight }, (token) => callForText(action.method, flightPath(id) + action.suffix, action.body?.(flight), token));
-    if (action === activateAgain) pressed.grantedMs = now();
-  } catch (error) {
-    pressed.lost = messageOf(error);
-    if (isRefused(error)) {
-      presses.delete(id);
+  await unanswered.during({ label: action.label, reservation, grant, state }, `${id} may or may not be ${action.done}.`, async () => {
+    try {
+      // The grant is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
+      await writeUnlessChanged({ ...flight }, (token) => callForText(action.method, flightPath(id) + action.suffix, action.body?.(flight), token));
+      unanswered.answered(id);
+      if (action === activateAgain) pressed.grantedMs = now();
+    } catch (error) {
+      pressed.lost = messageOf(error);
+      if (!isRefused(error)) return;
+      forget(id);
       alert(`${id}: ${error.status === 412 ? "it has just been changed or activated, so nothing was done. Look at it again." : error.message}`);
     }
-  }
+  }, id);
   onChange();
+}
+
+function forget(id: string): void {
+  presses.delete(id);
+  unanswered.answered(id);
 }
 
 /** Says what is known of a press whose effect has not been seen. */
 export function unsettled(id: string): Child {
-  const pressed = presses.get(id);
+  const pressed = pressOf(id);
   if (!pressed) return false;
   const { action, lost, grantedMs } = pressed;
   const advice = action === activateAgain ? "Press again before take-off." : "This card will show it if it is, and pressing again is safe.";
@@ -75,8 +92,8 @@ export function unsettled(id: string): Child {
 
 /** Forgets a press once a reading of its flight shows that it has taken effect, or no longer can. */
 export function settle({ id, grant, state }: Granted): void {
-  const pressed = presses.get(id);
-  if (pressed?.grant !== grant || pressed.state !== state) presses.delete(id);
+  const pressed = pressOf(id);
+  if (pressed?.grant !== grant || pressed.state !== state) forget(id);
 }
 
 /** Calls onChange as a press begins, and again as it ends. */

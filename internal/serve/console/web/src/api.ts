@@ -2,6 +2,7 @@
 
 import { memberOf } from "./details";
 import type { Flight, Reservation } from "./types";
+import { callOf } from "./unanswered";
 
 const storageKey = "airpact-credential";
 const answerWithinMs = 6000;
@@ -51,8 +52,6 @@ export function takeLinkCredential(): boolean {
 /** Whether a node gave an answer. A gateway's says nothing of what a node did, whatever its status. */
 const fromNode = (response: Response) => response.headers.has("Airpact-Answer");
 
-/** The headers that name each write which has had no verdict. Sending that write again repeats the same call. */
-const unsettled = new Map<string, Record<string, string>>();
 /** These settle earlier tries too. Any other refusal only turns one try away at the door. */
 const verdicts = [404, 409, 410, 412, 428];
 
@@ -61,18 +60,16 @@ const verdicts = [404, 409, 410, 412, 428];
  * The first try states 0, and only fetches one.
  */
 async function fetchWithBasis(path: string, options: RequestInit): Promise<Response> {
-  const write = JSON.stringify([options.method, path, options.headers, options.body]);
-  const name = unsettled.get(write) ?? { "Airpact-Call": crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  unsettled.set(write, name);
+  const named = callOf(JSON.stringify([options.method, path, new Headers(options.headers).get("If-Match"), options.body]));
   for (let basis = "0"; ; ) {
-    if (basis !== "0") name["Airpact-Repeats"] ??= basis; // A load balancer may send even the first try twice.
+    const name = named.nameFor(basis === "0" ? undefined : basis);
     const response = await fetch(path, { ...options, headers: { ...options.headers, ...name, [basisHeader]: basis } });
     if (!fromNode(response)) return response;
     // The credential was good a moment ago, when a load balancer may have sent this try to another node.
     if (basis !== "0" && [401, 403].includes(response.status) && !response.headers.has(basisHeader)) {
       throw new Refusal(0, "Your credential has just stopped working.");
     }
-    if (response.ok || verdicts.includes(response.status)) unsettled.delete(write);
+    if (response.ok || verdicts.includes(response.status)) named.settle();
     if (response.status !== needsBasis) return response;
     await response.text();
     basis = response.headers.get(basisHeader) ?? "0";

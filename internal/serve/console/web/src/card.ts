@@ -5,7 +5,7 @@ import { actionsOf, settle, unsettled } from "./actions";
 import { bySeaLevel, call, flightPath, messageOf, readReservation, Refusal } from "./api";
 import { membersOf } from "./details";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
-import { waysOutOf } from "./exit";
+import { learnSeaOf, markOfOffer, waysOutOf } from "./exit";
 import { filter, goLive, hiddenProviders, resumeLive, showTimeOf, someHeightsOnly } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { type Granted, readGranted } from "./grant";
@@ -15,6 +15,7 @@ import { markOf } from "./paint";
 import { nameOf, pool, providerLabel } from "./pool";
 import { droneOf, follow, type Position, readPosition } from "./positions";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
+import { type Stop, stopOver, warnOfStop } from "./stops";
 import { timelineOf } from "./timeline";
 import { type Filter, type Flight, isClosed, type Obstacles, type Reservation, sameVolume, type Volume } from "./types";
 
@@ -82,7 +83,7 @@ async function showCause(flight: Flight, cause: Reservation): Promise<void> {
   showTimeOf(met.length > 0 ? meetings : startOf(cause.volumes) > startOf(flight.volumes) ? cause.volumes : flight.volumes);
 }
 
-function showOwn(flight: Granted, causes: Reservation[], timeline: HTMLElement, here?: Volume[], position?: Position): void {
+function showOwn(flight: Granted, causes: Reservation[], timeline: HTMLElement, here?: Volume[], position?: Position, stop?: Stop): void {
   const details = membersOf(flight.detailsText).map(([key, value]): Fact => [JSON.parse(key), value.startsWith('"') ? JSON.parse(value) : value]);
   settle(flight);
   follow("selected", [droneOf(flight)]);
@@ -90,6 +91,7 @@ function showOwn(flight: Granted, causes: Reservation[], timeline: HTMLElement, 
   causeList.dataset.token = flight.token;
   card(flight.id, stateBadge(flight.state),
     ...warnings(flight),
+    warnOfStop(stop),
     causeList,
     ...waysOutOf(flight),
     !isClosed(flight) && !pool.session?.read_only && actionsOf(flight, afterAction),
@@ -111,7 +113,7 @@ function showOwn(flight: Granted, causes: Reservation[], timeline: HTMLElement, 
     details.length > 0 && facts(...details),
     timeline,
   );
-  setMarks("selection", ...causes.map(markOf), { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
+  setMarks("selection", ...causes.map(markOf), { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" }, markOfOffer(flight));
 }
 
 function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
@@ -152,9 +154,10 @@ async function loadThing(thing: Thing): Promise<() => void> {
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
   const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
   void learnMission(flight, () => showAgain()); // It can be slow, and a flag must not wait for it.
-  await learnOwnIds(causes);
+  await Promise.all([learnOwnIds(causes), learnSeaOf(flight)]);
+  const stop = flight.state === "accepted" ? await stopOver(flight.volumes, flight.priority) : undefined;
   const position = flight.state === "accepted" || isClosed(flight) ? undefined : await readPosition(flightPath(id));
-  return () => (showOwn(flight, causes, timeline, here, position), fit(flight, position));
+  return () => (showOwn(flight, causes, timeline, here, position, stop), fit(flight, position));
 }
 
 function placeTitle(count: number, { past, from_ms }: Filter): string {

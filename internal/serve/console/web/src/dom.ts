@@ -96,3 +96,10 @@ export function showTab(shown: Tab): void {
     byId(`tab-${tab}`).ariaSelected = String(tab === shown);
   }
 }
+
+/** Brings an element of the Flights tab into sight. */
+export function reveal(id: string): void {
+  showTab("flights");
+  byId(id).closest("details")!.open = true;
+  byId(id).scrollIntoView({ block: "nearest" });
+}

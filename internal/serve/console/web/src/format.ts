@@ -51,4 +51,4 @@ function altitudesAbove(surface: string, volumes: Volume[]): string {
 }
 
 /** A waypoint as the API gives it, with its latitude first. */
-export const placeOf = ([lng, lat, height]: number[]) => `${lat?.toFixed(7)}, ${lng?.toFixed(7)}${height === undefined ? "" : `, at ${height} m`}`;
+export const placeOf = ([lng, lat, height]: number[]) => `${lat?.toFixed(7)}, ${lng?.toFixed(7)}${height === undefined ? "" : `, at ${Number(height.toFixed(1))} m`}`;

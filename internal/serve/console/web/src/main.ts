@@ -16,6 +16,7 @@ import { addWaypoint } from "./route";
 import { startShift } from "./shift";
 import { startStops } from "./stops";
 import type { Session } from "./types";
+import { hasUnanswered, recallWrites } from "./unanswered";
 
 let refreshFlights = () => {};
 let refreshPlan = () => {};
@@ -52,6 +53,7 @@ function startWork(): void {
   byId("sign-out").hidden = false;
   enableTabs(true);
   dropOthersDraft();
+  recallWrites(pool.session!.operator);
   startMap();
   startFilter((byUser) => {
     refreshSky();
@@ -99,7 +101,10 @@ takeLinkCredential();
 window.onhashchange = () => takeLinkCredential() && location.reload();
 window.onpageshow = ({ persisted }) => persisted && startAfresh(); // Back can bring a page whose user has signed out since.
 byId("sign-out").hidden = !signedIn();
-byId("sign-out").onclick = () => (!hasDraft() || confirm("Sign out, and drop the flight that you were planning?")) && signOut();
+byId("sign-out").onclick = () => {
+  const loss = hasDraft() ? "drop the flight that you were planning" : hasUnanswered() && "forget what has had no answer";
+  if (!loss || confirm(`Sign out, and ${loss}?`)) signOut();
+};
 byId("pool-summary").onclick = () => showTab("pool");
 for (const tab of ["flights", "plan", "pool"] as const) {
   byId(`tab-${tab}`).onclick = () => {

@@ -50,13 +50,13 @@ function repaint(): void {
     if (latest?.cells) paintCells(pen, latest.cells, latest.view);
     if (latest) paintPicture(pen, latest.picture);
     paintRegionNames(pen, members);
-    const onShow = currentTab() === "plan" ? ["replaced", "plan"] : ["selection"];
+    const onShow = currentTab() === "plan" ? ["stops", "replaced", "plan"] : ["stops", "selection"];
     for (const mark of onShow.flatMap((name) => marks.get(name) ?? [])) paintMark(pen, mark, filter());
   });
 }
 
-/** Replaces the marks of the selection, or those of the plan and of the one that it replaces, which show in its tab instead. */
-export function setMarks(name: "selection" | "plan" | "replaced", ...list: Mark[]): void {
+/** Replaces the marks of the ground stops, of the selection, or those of the plan and of the one that it replaces, which show in its tab instead. */
+export function setMarks(name: "stops" | "selection" | "plan" | "replaced", ...list: Mark[]): void {
   marks.set(name, list);
   repaint();
 }

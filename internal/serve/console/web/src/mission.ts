@@ -3,7 +3,7 @@
 import { call, flightPath, isRefused, messageOf } from "./api";
 import { button, type Child, make } from "./dom";
 import { clock } from "./format";
-import type { Flight } from "./types";
+import { type Flight, isClosed } from "./types";
 
 interface Mission {
   token: string;
@@ -14,16 +14,19 @@ interface Mission {
   file_base64?: string;
 }
 
-interface Known { token: string; mission?: Mission; note?: string }
+interface Known { token: string; state: string; mission?: Mission; note?: string }
 
 const labels = { plan: ".plan", waypoints: ".waypoints", fence: "Fence", geojson: "GeoJSON", kml: "KML", original: "As sent" };
 
-/** What is known of the version that was last on show. The card is read again at every poll, but a route changes only with the token. */
+/** The formats that show a route, and that no autopilot takes. */
+const drawings = ["geojson", "kml"];
+
+/** What is known of the version that was last on show. The card is read again at every poll, but a route changes only with the token, and its note with the state. */
 let known: Known | undefined;
 
-export async function learnMission({ id, token }: Flight, onLearnt: () => void): Promise<void> {
-  if (known?.token === token) return;
-  const asked: Known = (known = { token });
+export async function learnMission({ id, token, state }: Flight, onLearnt: () => void): Promise<void> {
+  if (known?.token === token && known.state === state) return;
+  const asked: Known = (known = { token, state });
   try {
     const mission = await call<Mission>("GET", `${flightPath(id)}/mission`);
     if (mission.token === token) asked.mission = mission;
@@ -34,15 +37,15 @@ export async function learnMission({ id, token }: Flight, onLearnt: () => void):
 }
 
 /** Saves a file, and returns what to say of it. */
-async function save(id: string, format: string, granted: Mission): Promise<string> {
-  const { file, file_base64, file_name, route } = await call<Mission>("GET", `${flightPath(id)}/mission?format=${format}`);
+async function save(flight: Flight, format: string, granted: Mission): Promise<string> {
+  const { file, file_base64, file_name, route } = await call<Mission>("GET", `${flightPath(flight.id)}/mission?format=${format}`);
   const link = make("a", "");
   link.href = URL.createObjectURL(new Blob([file ?? Uint8Array.from(atob(file_base64!), (c) => c.charCodeAt(0))], { type: "application/octet-stream" }));
   link.download = file_name!;
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
   const left = ` An autopilot that flies it has ${route.margin_m} m to each side, ${route.vertical_margin_m} m above and below, and ${route.time_margin_s} s to spare.`;
-  return `Saved ${file_name}.${route.margin_m === granted.route.margin_m ? "" : left}`;
+  return `Saved ${file_name}.${isClosed(flight) || route.margin_m === granted.route.margin_m ? "" : left}`;
 }
 
 /** Calls onChange once a press has something to say. */
@@ -52,14 +55,17 @@ export function missionOf(flight: Flight, onChange: () => void): Child {
   if (!mission || shown.token !== flight.token) return false;
   const { file, file_base64, via } = mission.route;
   const press = async (format: string) => {
-    shown.note = await save(flight.id, format, mission).catch((error) => `Not saved: ${messageOf(error).replace(/^format: /, "")}`);
+    shown.note = await save(flight, format, mission).catch((error) => `Not saved: ${messageOf(error).replace(/^format: /, "")}`);
     onChange();
   };
-  const formats = Object.entries(labels).filter(([format]) => format !== "original" || ((file ?? file_base64) && !via));
+  const isOffered = (format: string) => (isClosed(flight) ? drawings.includes(format) : format !== "original" || ((file ?? file_base64) && !via));
+  const formats = Object.entries(labels).filter(([format]) => isOffered(format));
   const note = make("p", "quiet", shown.note);
   note.setAttribute("role", "status");
   return make("div", "mission",
-    make("h2", "", `Mission, departing at ${clock(Date.parse(mission.depart))} UTC`),
+    make("h2", "", isClosed(flight) ? "The route that it had" : `Mission, departing at ${clock(Date.parse(mission.depart))} UTC`),
+    isClosed(flight) && make("p", "warn", `This flight is ${flight.state}, so its route is not cleared.`),
+    !isClosed(flight) && via !== undefined && make("p", "warn", "This is a detour. The drone must fly a mission that is saved here, and not the file that was sent."),
     make("div", "row", ...formats.map(([format, label]) => button(format, () => press(format), label))),
     note,
   );

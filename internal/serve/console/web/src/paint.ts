@@ -5,7 +5,7 @@ import { colourOf, troubleOf } from "./pool";
 import type { Filter, Member, Picture, Reservation, View, Volume } from "./types";
 
 export const red = "#ff7479";
-const amber = "#ffc247";
+export const amber = "#ffc247";
 /** What a cell has in place of a provider. */
 const [restrictionCell, hazardCell] = [254, 255];
 

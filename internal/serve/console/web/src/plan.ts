@@ -4,7 +4,7 @@
 import { isRefused, messageOf, poll, readFlight, Refusal } from "./api";
 import { showFlight } from "./card";
 import { withMember } from "./details";
-import { dropDetour } from "./detour";
+import { dropDetour, takenDetour } from "./detour";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
 import { arrange, boxes, forget, form, isOfPlace, margins, numberIn, type Original, readPlan, titleOf, underWay, unfold } from "./draft";
 import { type Filing, type Outcome, sendAgain, sendFirst } from "./filing";
@@ -17,6 +17,7 @@ import { isLevel, rememberEnds } from "./profile";
 import { type Gone, hasRoute, type Path, path, setPath, startRoute } from "./route";
 import { mayBeCut, wasRaised } from "./timeline";
 import { type Flight, isClosed } from "./types";
+import { reloaded, Unanswered } from "./unanswered";
 import { type Judged, judge, mayOutrankOf, showChecking, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
 
 const settleMs = 250;
@@ -25,11 +26,12 @@ const overdueMs = 1000;
 const storageKey = "airpact-draft";
 
 /** All that a reload must keep. */
-interface Saved { operator?: string; values: [string, string][]; path?: Path; original?: Original; filing?: Filing; departureChosen?: boolean }
+interface Saved { operator?: string; values: [string, string][]; path?: Path; original?: Original; departureChosen?: boolean; hadDetour?: boolean }
 
 let original: Original | undefined;
 /** A request that was sent and has had no verdict. */
 let filing: Filing | undefined;
+const unanswered = new Unanswered<Filing>("filing", () => showTab("plan"));
 /** The last verdict on the form as it stands, and what its button does. */
 let shown: { judged: Judged; press: () => void } | undefined;
 let notice: string | undefined;
@@ -45,7 +47,8 @@ function save(): void {
   const values = boxes().map((input): [string, string] => [input.name, input.value]);
   sessionStorage.removeItem(storageKey);
   try {
-    if (original || hasWork()) sessionStorage.setItem(storageKey, JSON.stringify({ operator: pool.session?.operator, values, path: path(), original, filing, departureChosen } satisfies Saved));
+    const saved: Saved = { operator: pool.session?.operator, values, path: path(), original, departureChosen, hadDetour: takenDetour() !== undefined };
+    if (original || hasWork()) sessionStorage.setItem(storageKey, JSON.stringify(saved));
   } catch {
     // A browser has no room for the largest files, and such a draft does not outlast a reload.
   }
@@ -88,6 +91,7 @@ async function check(): Promise<void> {
     if (mine !== edition) return;
     // A button that is held down outlasts its verdict, so it consents only to the warnings that stood beside it.
     const warnings = warningsOf(judged, original);
+    if (takenDetour()) save();
     shown = { judged, press: () => mine === edition && file(judged, warnings) };
     showJudged(judged, original, shown.press, notice);
   } catch (error) {
@@ -138,20 +142,21 @@ function setFiling(sent: Filing | undefined): void {
   save();
 }
 
+const doubtOf = ({ id, changes }: Filing) => `${id} may or may not be ${changes ? "changed" : "filed"}.`;
+
 function showUnsettled(sent: Filing, why: string): void {
-  const advice = make("p", "", `${sent.id} may or may not be ${sent.changes ? "changed" : "filed"}. Sending the same request again is safe, and settles it. Until then it cannot be edited.`);
+  const advice = make("p", "", `${doubtOf(sent)} Sending the same request again is safe, and settles it. Until then it cannot be edited.`);
   verdict("warn", "No verdict yet", button("primary", () => send(sent, sendAgain), "Send again"), advice, make("p", "quiet", why));
 }
 
 async function send(sent: Filing, attempt: typeof sendAgain): Promise<void> {
   setFiling(sent);
   verdict("quiet", "Filing…");
-  let outcome: Outcome;
-  try {
-    outcome = await attempt(sent, original);
-  } catch (error) {
-    return showUnsettled(sent, messageOf(error));
-  }
+  await unanswered.during(sent, doubtOf(sent), () => attempt(sent, original).then((outcome) => settle(sent, outcome), (error) => showUnsettled(sent, messageOf(error))));
+}
+
+function settle(sent: Filing, outcome: Outcome): void {
+  unanswered.answered();
   setFiling(undefined);
   if (typeof outcome === "string") return edited(outcome);
   reset();
@@ -239,9 +244,13 @@ function restore(text: string): void {
   if (hasRoute()) fitPoints(path().waypoints); // A file's route is fitted once it is drawn.
   else fitVolumes(original?.shown ?? []);
   showTab("plan");
-  if (!saved.filing) return;
-  setFiling(saved.filing);
-  showUnsettled(saved.filing, "The page was reloaded before the answer came.");
+  const sent = unanswered.get();
+  if (sent) {
+    setFiling(sent);
+    showUnsettled(sent, reloaded);
+  } else if (saved.hadDetour) {
+    update("plan-emptied", "The reload dropped the detour that you had chosen. This is your own route again.");
+  }
 }
 
 export function startPlan(): () => void {

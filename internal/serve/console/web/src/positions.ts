@@ -48,7 +48,7 @@ function airborne(...names: List[]): Drone[] {
 /** A search or a turn of the page can add drones to the map, and takes none off it. */
 const followed = () => once([airborne("troubles", "live", "custody"), airborne("listed"), airborne("selected")].flatMap((drones) => drones.slice(0, maxFollowed)));
 
-async function seaLevelAt([lng, lat]: LngLat): Promise<number> {
+export async function seaLevelAt([lng, lat]: LngLat): Promise<number> {
   const place = `${lng.toFixed(2)} ${lat.toFixed(2)}`;
   if (!seaLevels.has(place)) seaLevels.set(place, await call<number>("POST", "/console/sea", { lng, lat }));
   return seaLevels.get(place)!;

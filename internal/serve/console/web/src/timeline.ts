@@ -3,7 +3,7 @@
 import { call, flightPath, messageOf } from "./api";
 import { type Fact, facts, make } from "./dom";
 import type { Cut } from "./draft";
-import { clock, startOf } from "./format";
+import { clock, duration, startOf } from "./format";
 import { nameOf } from "./pool";
 import { flagText } from "./rows";
 import { type Flight, sameOutline, sameVolume, type Step, type Volume } from "./types";
@@ -12,7 +12,6 @@ import { type Flight, sameOutline, sameVolume, type Step, type Volume } from "./
 const cutWithinMs = 5000;
 
 const eventTexts: Record<string, string> = {
-  changed: "Given a new plan",
   nonconforming: "Left its plan",
   contingent: "Became contingent",
   recovered: "Back within its plan",
@@ -34,6 +33,14 @@ function isShortened(volumes: Volume[], from: Volume[]): boolean {
   return volumes.length === from.length && volumes.every((v, i) => kept(v, from[i]!)) && volumes.some((v, i) => !sameVolume(v, from[i]!));
 }
 
+function changeText(volumes: Volume[], from: Volume[]): string {
+  const byMs = startOf(volumes) - startOf(from);
+  const moved = (at: string) => new Date(Date.parse(at) + byMs).toISOString();
+  const isMoved = volumes.length === from.length && from.every((old, i) => sameVolume({ ...old, start: moved(old.start), end: moved(old.end) }, volumes[i]!));
+  if (!isMoved) return "Given a new plan";
+  return byMs === 0 ? "Changed, with the same airspace and times" : `Moved ${duration(Math.abs(byMs) / 1000)} ${byMs > 0 ? "later" : "earlier"}`;
+}
+
 /** A drone may give back every few seconds, so a run of such steps is one line. Only such a step of change can lack its plan. */
 function factsOf(steps: Step[]): Fact[] {
   const lines: Fact[] = [];
@@ -43,7 +50,8 @@ function factsOf(steps: Step[]): Fact[] {
     const givesBack = step.event === "changed" && (!step.volumes || (activated && isShortened(step.volumes, plan)));
     run = givesBack ? run + 1 : 0;
     if (run > 1) lines.pop();
-    lines.push(givesBack ? [timeOf(step), `Gave back time that it no longer needs${run > 1 ? `, the last of ${run} times` : ""}`] : factOf(step));
+    if (givesBack) lines.push([timeOf(step), `Gave back time that it no longer needs${run > 1 ? `, the last of ${run} times` : ""}`]);
+    else lines.push(step.event === "changed" ? [timeOf(step), changeText(step.volumes!, plan)] : factOf(step));
     plan = step.volumes ?? plan;
     activated ||= step.event === "activated";
   }

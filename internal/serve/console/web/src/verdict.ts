@@ -11,10 +11,13 @@ import { markOf, red } from "./paint";
 import { nameOf, now } from "./pool";
 import { hasRoute } from "./route";
 import { learnOwnIds, reservationRow } from "./rows";
+import { type Stop, stopOver, warnOfStop } from "./stops";
 import type { Obstacles, Whereabouts } from "./types";
 import { inPageWords } from "./wording";
 
 const maxListed = 50;
+/** A node seeks a detour for a drone in the air until 5 s after its departure. The page's clock may trail the node's by a second. */
+const detourLifeMs = 4000;
 
 export interface Judged {
   plan: Plan;
@@ -23,6 +26,8 @@ export interface Judged {
   displaced?: Obstacles;
   /** Why a new route for a flight that is under way may not hold its drone. */
   astray?: string;
+  /** A ground stop that would refuse its activation. */
+  stop?: Stop;
 }
 
 const astrayTexts: Record<Whereabouts, string | undefined> = {
@@ -99,7 +104,8 @@ export async function judge(plan: Plan, original?: Original): Promise<Judged> {
   }
   const displaced = isClear(found) && plan.request.priority > 0 ? await findDisplaced(plan.request.priority, check, original) : undefined;
   await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
-  return { plan, found, displaced, astray: await findAstray(plan, original) };
+  const stop = original && underWay(original) ? undefined : await stopOver(plan.shown, plan.request.priority);
+  return { plan, found, displaced, stop, astray: await findAstray(plan, original) };
 }
 
 /** The pool will not check a plan whose time is long past or far ahead. A route's departure is then at fault, or else the delay. */
@@ -144,12 +150,14 @@ function marginsOf({ request: { route } }: Plan): Child {
   return route && make("p", "quiet", `Margins: ${side} m to each side, ${vertical} m above and below, ${time} s, and ${percent}% of speed`);
 }
 
+function setBox(name: string, value: number): void {
+  field(form, name).valueAsNumber = value;
+  field(form, name).dispatchEvent(new Event("input", { bubbles: true }));
+}
+
 /** A button that puts a value in a box. */
 function offer(className: string, text: string, name: string, value: number): HTMLElement {
-  const control = button(className, () => {
-    field(form, name).valueAsNumber = value;
-    field(form, name).dispatchEvent(new Event("input", { bubbles: true }));
-  }, text);
+  const control = button(className, () => setBox(name, value), text);
   control.dataset.value = String(value);
   return control;
 }
@@ -163,6 +171,14 @@ function offerHeight(byM: number): Child {
   if (byM === 0) return false;
   const way = `${Math.abs(byM)} m ${byM > 0 ? "higher" : "lower, if the ground allows"}`;
   return offer(byM > 0 ? "other higher" : "other lower", `Fly ${way}`, "altitude_m", numberIn("altitude_m") + byM);
+}
+
+function waysRound(plan: Plan, { detour }: Obstacles, original?: Original): Child[] {
+  if (!plan.request.route) return [original && make("p", "", "To go round, draw or open its route again. The page can then find a way round.")];
+  const hasLapsed = !detour && detourWanted() && original && underWay(original) && plan.departMs < now() - detourLifeMs;
+  if (!hasLapsed) return [offerDetour(detour)];
+  const why = make("p", "", "No way round is sought from a departure that is over 5 s ago. Start the route where the drone is now.");
+  return [why, button("other", () => setBox("depart", Math.ceil(now() / 1000) * 1000), "Depart now")];
 }
 
 /** Lists what a plan meets, and marks it on the map. */
@@ -179,7 +195,7 @@ function meetingList(plan: Plan, { conflicts, meetings = [] }: Obstacles): Child
 }
 
 /** A verdict that is overdue, since its next check is slow to come, no longer says that the plan is clear. */
-export function showJudged({ plan, found, displaced, astray }: Judged, original: Original | undefined, file: () => void, notice?: string, overdue = false): void {
+export function showJudged({ plan, found, displaced, astray, stop }: Judged, original: Original | undefined, file: () => void, notice?: string, overdue = false): void {
   const howMany = (o: Obstacles, noun: string) => `${o.next ? "over " : ""}${plural(o.conflicts.length, noun)}`;
   const flying = original !== undefined && underWay(original);
   // Once a plan is under way, what was cut off is in the past, unless the plan was put off.
@@ -188,6 +204,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
   const said = make("div", "",
     notice !== undefined && make("p", "warn", notice),
     warnOfDetour(),
+    warnOfStop(stop),
     short && make("p", "warn", "This plan may have been granted with its first part cut off, as one is whose departure has passed. A delay does not bring that part back, so the take-off point may not be held. Draw or open the route again to hold all of it."),
     isClear(found) && plan.lacks !== undefined && make("p", "warn", `This plan holds ${plan.lacks}. A drone that leaves it to take off or land is off its plan, and may meet another.`),
     isClear(found) && plan.endsUnknown === true && plan.lacks === undefined && make("p", "", "A flight stores only its volumes, so this page cannot tell whether they reach the ground."),
@@ -217,7 +234,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
     return verdict("warn", "Its start may be gone", said, button("other", file, `${action} only what the map shows`), ...rest);
   }
   if (isClear(found)) {
-    const doubts = [overdue && "Checking again…", notice && "Look again", mayOverlap && "Allowed", plan.lacks && "Clear aloft only", plan.endsUnknown && "Clear for these volumes"];
+    const doubts = [overdue && "Checking again…", notice && "Look again", stop && "Clear, but held on the ground", mayOverlap && "Allowed", plan.lacks && "Clear aloft only", plan.endsUnknown && "Clear for these volumes"];
     const title = doubts.find(Boolean) || "Clear";
     const wayRound = (found.flags?.length ?? 0) > 0 && plan.request.route !== undefined && offerDetour(undefined);
     return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), wayRound, ...rest);
@@ -228,7 +245,7 @@ export function showJudged({ plan, found, displaced, astray }: Judged, original:
     ...(found.closed_regions ?? []).map((region) => make("p", "", `${found.closed_pads ? "A pad, or more, in the" : "The"} region of ${nameOf(region)} is closed to this flight.`)),
     isRestricted(found) && found.reservation !== undefined && make("p", "admit", "The authority can admit this flight. Keep its id, and give them its reservation: ", make("code", "", found.reservation)),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
-    plan.request.route !== undefined && offerDetour(found.detour),
+    ...waysRound(plan, found, original),
     offerHeight(found.clear_higher_m ?? 0),
     offerHeight(-(found.clear_lower_m ?? 0)),
     ...rest,
