@@ -20,6 +20,6 @@ A report that moves a drone within its hazard wakes no node, so a node looks fou
 | Only stop handoffs while a flight is off nominal | A late drone that did cross would stay with the region that it has left. A plan with long volumes also lets a drone wait far short and still conform |
 | Give a stray to whichever region it reports from | One false fix would show its positions to a provider that its plan never enters, and custody could flap along a border |
 
-**Cost.** A stray that leaves its custodian's region for one with no later leg stays in that custody. A flight that is off nominal and silent is not handed over.
+**Cost.** A stray that leaves its custodian's region for one with no later leg stays in that custody. A flight that is off nominal and silent is not handed over, unless its custodian has been removed from the pool.
 
 **Tests.** `index.TestABentCorridorStaysOutOfTheRegionThatItGoesRound`, `TestAProviderTakesCustodyOverItsOwnHubInARivalsRegion`, `TestAStrayThatHasNotReportedKeepsItsCustodian`, `TestCustodyWaitsForADroneThatIsShortOfTheBorder` and `provider.TestAStrayIsHandedOverOnlyOnceItHasCrossed`.

@@ -49,7 +49,7 @@ func (e *Entry) nextCustodian(r *rules, legs []geo.Leg, at int64) string {
 		return DueCustodian(e.Owner, legs, at)
 	case at < begins: // Until a new plan begins, the drone is still where it was.
 		return e.Custodian
-	case !custodyFollowsDrones(v):
+	case !custodyFollowsDrones(v), r.members[e.Custodian] == nil: // A provider that has been removed watches nothing.
 		return DueCustodian(e.Owner, legs, at)
 	}
 	var unreached []string

@@ -95,3 +95,12 @@ func TestCustodyWaitsForADroneThatIsShortOfTheBorder(t *testing.T) {
 		require.Equal(t, "b", custodianFrom(stripM-200), "custody never goes back")
 	}
 }
+
+func TestASilentStrayLeavesACustodianThatHasBeenRemoved(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", disc(1.5*stripM, 5000, 300, 0, hour)))
+	p.must(Done, "b", &Handoff{ID: f.ID})
+	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming, Plan: plan(disc(1.5*stripM, 5000, 400, 0, 10*minute))})
+	p.removeAndReload("b")
+	require.Equal(t, "a", p.custodianAfterHandoffs(f.ID))
+}
