@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
-func TestKnownIssueLaterPagesOfARefusalForMayOutrankAreEmpty(t *testing.T) {
+func TestARefusalForMayOutrankListsEveryFlightOverItsPages(t *testing.T) {
 	n, emergency := serveOne(t), plan()
 	const plans = 12
 	for number := range plans {
@@ -29,6 +28,10 @@ func TestKnownIssueLaterPagesOfARefusalForMayOutrankAreEmpty(t *testing.T) {
 	}
 	require.Len(t, failure(t, http.StatusConflict, errOf(n.emergency.File(t.Context(), "rescue", emergency))).Conflicts, plans)
 	emergency.Priority, emergency.MayOutrank = 1, []string{}
-	listed := len(failure(t, http.StatusConflict, errOf(n.emergency.File(t.Context(), "rescue", emergency))).Conflicts)
-	known.Issue(t, listed == plans, "the refusal lists %d of %d conflicts", listed, plans)
+	conflicts := failure(t, http.StatusConflict, errOf(n.emergency.File(t.Context(), "rescue", emergency))).Conflicts
+	require.Len(t, conflicts, plans)
+	for _, r := range conflicts {
+		emergency.MayOutrank = append(emergency.MayOutrank, r.ID)
+	}
+	file(t, n.emergency, "rescue", emergency)
 }
