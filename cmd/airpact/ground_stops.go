@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +52,9 @@ With no area, the stop holds everywhere. It moves nothing, and stops no flight t
 		}
 		stop.Start, stop.End = where.area.Start, where.area.End
 		made, err := o.client.PutGroundStop(ctx, args[0], stop)
-		if err != nil {
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			return &unsettledError{err, "It may be in force", strings.TrimSpace(timeFlag("from", stop.Start) + timeFlag("until", stop.End))}
+		} else if err != nil {
 			return err
 		}
 		return o.show(made, nil, func() { o.stopTable(*made) })
@@ -84,7 +88,22 @@ func (o *operator) stopTable(stops ...client.GroundStop) {
 		if !s.Start.IsZero() {
 			from = utc(s.Start)
 		}
-		rows = append(rows, []string{s.ID, where, from, utc(s.End), cmp.Or(s.Reason, "-")})
+		rows = append(rows, []string{s.ID, where + heightsHeld(s.Area), from, utc(s.End), cmp.Or(s.Reason, "-")})
 	}
 	o.table(rows)
+}
+
+// heightsHeld names a stop's floor and ceiling, since one that was meant as above the ground may be wholly beneath it.
+func heightsHeld(area *client.Area) string {
+	if area == nil || area.FloorM == nil && area.CeilingM == nil {
+		return ""
+	}
+	text := ", but ONLY"
+	if area.FloorM != nil {
+		text += fmt.Sprintf(" from %.0f m", *area.FloorM)
+	}
+	if area.CeilingM != nil {
+		text += fmt.Sprintf(" up to %.0f m", *area.CeilingM)
+	}
+	return text + " above the ellipsoid"
 }

@@ -72,7 +72,11 @@ function resultOf({ id, stop }: Sent, listed: Stop[]): Child {
 
 const periodOf = ({ start, end }: Stop) => `${start ? `from ${clock(Date.parse(start))} ` : ""}until ${clock(Date.parse(end))}`;
 
-const describe = (stop: Stop) => `${stop.reason || stop.id}: ${stop.area ? "in an area" : "everywhere"}, ${periodOf(stop)}`;
+function describe(stop: Stop): string {
+  const { floor_m, ceiling_m } = stop.area ?? {};
+  const heights = [floor_m !== undefined && `from ${Math.round(floor_m)} m`, ceiling_m !== undefined && `up to ${Math.round(ceiling_m)} m`].filter(Boolean).join(" ");
+  return `${stop.reason || stop.id}: ${stop.area ? "in an area" : "everywhere"}${heights && `, but only ${heights} above the ellipsoid`}, ${periodOf(stop)}`;
+}
 
 function row(stop: Stop): HTMLElement {
   const lift = pool.session?.provider === true && button("", () => void send({ id: stop.id }), "Lift");
