@@ -164,6 +164,18 @@ func TestALongHeaderIsRefusedByName(t *testing.T) {
 	}
 }
 
+func TestAClientThatSaysCloseMayFinishSendingAfterItIsRefused(t *testing.T) {
+	url, _ := start(t, false, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	conn := dial(t, url, "PUT /a HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 40000\r\n\r\n")
+	answer, err := io.ReadAll(conn) // The server has then closed its side, or the whole connection.
+	require.NoError(t, err)
+	require.Contains(t, string(answer), " 401 ")
+	for range 400 {
+		_, err := conn.Write(make([]byte, 100))
+		require.NoError(t, err)
+	}
+}
+
 func TestNothingOfOneRequestOrAnswerPassesToTheNext(t *testing.T) {
 	url, _ := start(t, false, func(w http.ResponseWriter, r *http.Request) {
 		if token := r.Header.Get("Authorization"); token != "" {
