@@ -54,8 +54,16 @@ func (r *rules) holdsStray(ordinal int, e *Entry) bool {
 // waitsOutClosures reports whether a window passes over the delays at which a region is closed. Delete it once the oldest live version is 6.
 func (s *state) waitsOutClosures() bool { return s.version() >= 6 }
 
-// maxStays bounds the work of closedDelays. A plan's later stays in a region count as one.
-const maxStays = 16
+// fewStays is how many stays are told apart however many closures there are.
+const fewStays = 16
+
+// mostStays bounds the work of closedDelays in a region with so many closures in reach. A plan's later stays there count as one.
+func (s *state) mostStays(closures int) int {
+	if s.version() < 7 {
+		return fewStays
+	}
+	return fewStays * MaxClosures / closures
+}
 
 // closedDelays returns the delays up to a window at which terms keep party's plan out of some region.
 // It leaves out the volumes that are excused at the least delay, so the plan that is found must still be judged.
@@ -77,7 +85,7 @@ func (v *survey) closedDelays(s *state, party string, window int64) (closed []de
 			continue
 		}
 		isExcused := excusedIn(ordinal)
-		for _, stay := range stays(v.asked, func(i int) bool { return r.governs(ordinal, party, v.asked, i, m) && !isExcused(i) }) {
+		for _, stay := range stays(v.asked, s.mostStays(len(closures)), func(i int) bool { return r.governs(ordinal, party, v.asked, i, m) && !isExcused(i) }) {
 			for _, c := range closures {
 				closed = append(closed, meeting(stay, geo.Extent{Start: max(c.Start, now), End: c.End}))
 			}
@@ -86,8 +94,8 @@ func (v *survey) closedDelays(s *state, party string, window int64) (closed []de
 	return closed
 }
 
-// stays returns the unbroken times that a plan spends in the volumes which are wanted.
-func stays(p *geo.Plan, wanted func(i int) bool) (all []geo.Extent) {
+// stays returns the unbroken times that a plan spends in the volumes which are wanted. The last of the most has all the rest.
+func stays(p *geo.Plan, most int, wanted func(i int) bool) (all []geo.Extent) {
 	var times []delays
 	for i := range p.Len() {
 		if start, end := p.Times(i); wanted(i) {
@@ -95,8 +103,8 @@ func stays(p *geo.Plan, wanted func(i int) bool) (all []geo.Extent) {
 		}
 	}
 	for _, t := range merged(times) {
-		if len(all) == maxStays {
-			all[maxStays-1].End = t.to
+		if len(all) == most {
+			all[most-1].End = t.to
 		} else {
 			all = append(all, geo.Extent{Start: t.from, End: t.to})
 		}

@@ -20,19 +20,7 @@ func TestKnownIssueAVolumeOnAProvidersOwnSeamIsRefusedByARivalsTerms(t *testing.
 	known.Issue(t, v.Outcome == Done, "a flight inside its own provider's region is closed by %v", v.ClosedRegions)
 }
 
-func TestKnownIssueAWindowMissesTheEarliestDelayPastSixteenStays(t *testing.T) {
-	getsEarliest := func(closedVisit int64) bool {
-		p := newPool(t)
-		var shuttle []geo.Volume
-		for k := range int64(24) {
-			start := hour + 10*k*minute
-			shuttle = append(shuttle, disc(1.5*stripM, 5000, 30, start, start+minute), pad(start+5*minute, start+6*minute))
-		}
-		closed := t0 + hour + 10*closedVisit*minute
-		p.must(Done, "b", &Terms{Closures: []Closure{{Start: closed, End: closed + 2*minute, BelowPriority: 1}}})
-		v := p.send("a", p.fresh(flight("shuttle", shuttle...).window(10*minute)))
-		return v.Outcome == Created && v.Delay <= 2*minute+second
-	}
-	require.True(t, getsEarliest(9))
-	known.Issue(t, getsEarliest(19), "a plan that is clear two minutes later is not given that delay")
+func TestKnownIssueAWindowMissesTheEarliestDelayAmongHundredsOfClosures(t *testing.T) {
+	require.True(t, shuttleGetsTheEarliestDelay(t, 9, MaxClosures-1))
+	known.Issue(t, shuttleGetsTheEarliestDelay(t, 19, MaxClosures-1), "a plan that is clear two minutes later is not given that delay")
 }

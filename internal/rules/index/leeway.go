@@ -114,7 +114,7 @@ func (l *leeway) lastUseOf(pad *Pad) int64 {
 
 // timeIn returns how much time a plan has left in a pad before it lands, and whether it is ever there by then.
 func (l *leeway) timeIn(p *geo.Plan, landsAt int64, pad *Pad) (left int64, isThere bool) {
-	visits := stays(p, func(i int) bool { return p.Extent(i).Start < landsAt && l.enters(p, i, pad) })
+	visits := stays(p, fewStays, func(i int) bool { return p.Extent(i).Start < landsAt && l.enters(p, i, pad) })
 	for _, visit := range visits {
 		if visit.End > l.now {
 			left += visit.End - max(visit.Start, l.now) + padVisit
