@@ -76,7 +76,10 @@ func (cu *catchUp) advanced() { cu.advancedAt, cu.stalls = cu.now, 0 }
 // can vote and serve while its disk fails to read what the mirror needs.
 const maxStalls = 4
 
-func (cu *catchUp) bypassesSeat() bool { return cu.commit < cu.bypassUntil }
+// bypassesSeat reports whether this mirror deals with the other seats itself, although its own serves.
+func (cu *catchUp) bypassesSeat() bool {
+	return cu.commit < cu.bypassUntil || cu.avoids(cu.peers.byName[cu.view.Seats.OfParty(cu.peers.party).Node])
+}
 
 // steadyBytes is what a source must deliver in each timeout to be kept while
 // nothing can be confirmed yet.
@@ -115,6 +118,10 @@ func (cu *catchUp) chooseSource() {
 	ahead := slices.DeleteFunc(slices.Clone(cu.peers.contacts), func(p *peer) bool {
 		return !cu.alive(p) || !cu.canLearnFrom(p)
 	})
+	steady := slices.DeleteFunc(slices.Clone(ahead), cu.avoids)
+	if len(steady) > 0 {
+		ahead = steady
+	}
 	if len(ahead) == 0 || cu.behindAt == 0 || cu.backlogged() {
 		cu.behindAt = cu.now
 	}
@@ -135,7 +142,7 @@ func (cu *catchUp) chooseSource() {
 		cu.stalls += int(one(stuck))
 		cu.follow(up)
 	case up != nil, len(ahead) == 0:
-	case stuck, silent:
+	case stuck, silent, len(steady) > 0 && cu.avoids(cu.source):
 		own := slices.IndexFunc(ahead, func(p *peer) bool { return p.party == cu.peers.party && p != cu.source })
 		if own < 0 {
 			own = cu.Rand.IntN(len(ahead))

@@ -73,11 +73,11 @@ func (st *seating) refilledFrom(zone string) bool {
 
 // offersToFill reports whether this seat would take a steady sibling into the zone that a stalling rival has left.
 func (st *seating) offersToFill(rival *peer) bool {
-	if rival.status.GetRepeatedMillis() == 0 || rival.zone == "" || rival.zone == st.Zone {
+	if rival.repeatedStalls() == 0 || rival.zone == "" || rival.zone == st.Zone {
 		return false
 	}
 	return st.mayOffer() && slices.ContainsFunc(st.peers.list, func(p *peer) bool {
-		return p.party == st.peers.party && p.zone == rival.zone && st.steadyHeir(p) && p.status.RepeatedMillis == 0
+		return p.party == st.peers.party && p.zone == rival.zone && st.steadyHeir(p) && p.repeatedStalls() == 0
 	})
 }
 

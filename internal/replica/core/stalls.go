@@ -2,7 +2,8 @@ package core
 
 // This file compares nodes by the time that their machines lose to stalls, which each measures
 // for itself and tells in its statuses. A rival's word can only take work from the rival, or
-// from a node that does keep stalling. The lead moves in election_stalling.go, and a seat in seat_stalling.go.
+// from a node that does keep stalling. The lead moves in election_stalling.go, a seat in seat_stalling.go,
+// and a mirror's feed in catchup_stalling.go.
 
 import (
 	"time"
@@ -34,6 +35,10 @@ func (c *Core) stallsMoreThan(p *peer) bool {
 
 // stallsLessThan reports whether a peer keeps stalling, and this node is far steadier.
 func (c *Core) stallsLessThan(p *peer) bool {
-	repeated := time.Duration(p.status.GetRepeatedMillis()) * time.Millisecond
-	return stalls.Reading{Repeated: repeated, Stalling: repeated != 0}.WorseThan(c.stalled)
+	return stalls.Reading{Repeated: p.repeatedStalls(), Stalling: p.repeatedStalls() != 0}.WorseThan(c.stalled)
+}
+
+// repeatedStalls is zero unless the peer says that it keeps stalling.
+func (p *peer) repeatedStalls() time.Duration {
+	return time.Duration(p.status.GetRepeatedMillis()) * time.Millisecond
 }

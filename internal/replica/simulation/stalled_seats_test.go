@@ -83,13 +83,24 @@ func TestARivalFillsTheZoneThatAStallingSeatLeaves(t *testing.T) {
 	}
 }
 
-func TestTheLastSeatStaysInAZoneThatKeepsStalling(t *testing.T) {
+func TestTheLastSeatStaysInAZoneThatKeepsStallingAndItsMirrorsDoWithoutIt(t *testing.T) {
 	w := newMeteredPool(t, 1, threeZones)
 	for _, n := range w.inZone("z0") {
 		w.stall(longStalls, n)
 	}
 	require.Zero(t, w.crowdedFor(2*leavesWithin))
 	require.Len(t, slices.DeleteFunc(w.holders(), func(n *node) bool { return n.zone != "z0" }), 1)
+	require.Less(t, w.slowestWrite(3*time.Second, append(w.inZone("z1"), w.inZone("z2")...)), 4*w.roundTrip)
+}
+
+func TestAMirrorThatReachesNoRivalStillUsesItsStallingSeat(t *testing.T) {
+	w := newMeteredPool(t, 1, threeZones)
+	mirror := w.byName["c1"]
+	for _, n := range w.all {
+		w.cut[[2]*node{mirror, n}], w.cut[[2]*node{n, mirror}] = n.party != "c", n.party != "c"
+	}
+	w.stall(longStalls, w.inZone("z2")...)
+	require.False(t, w.runUntil(2*leavesWithin, func() bool { return w.now >= mirror.core.AvailableUntil() }))
 }
 
 func TestANodeThatKeepsStallingIsAnHeirOnlyIfTheSpreadNeedsIt(t *testing.T) {
@@ -151,6 +162,11 @@ func TestSchedulesWithStallingMachines(t *testing.T) {
 		w := newMeteredPool(t, seed, []shape{threeInThree, threeZones, {parties: 4, nodes: 2, roundTrip: time.Millisecond}}[seed%3])
 		w.verbose = effort.Replaying()
 		x := &nemesis{world: w, backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+		endZone := func() {}
+		if seed%6 == 1 { // One seat cannot move, so its mirrors go round it.
+			endZone = w.stall(longStalls, w.inZone("z2")...)
+			w.run(leavesWithin)
+		}
 		for range 4 {
 			end := w.stall(longStalls, x.target())
 			w.run(500*time.Millisecond + w.upTo(1500*time.Millisecond))
@@ -158,6 +174,7 @@ func TestSchedulesWithStallingMachines(t *testing.T) {
 			w.run(w.upTo(2 * time.Second))
 			end()
 		}
+		endZone()
 		x.heal()
 		w.startAll()
 		w.run(3 * time.Second)
