@@ -16,7 +16,7 @@ import (
 // voter returns the peer that holds a seat, if it says that it counts under that id or a later one.
 // A rival that has since taken the holder's name is not it.
 func (c *Core) voter(seat ledger.Seat) *peer {
-	if p := c.peers.byName[seat.Node]; p != nil && p.status.GetMember() >= seat.Member && (c.Notary.Trusted || p.party == seat.Party) {
+	if p := c.peers.holding(seat); p != nil && p.status.GetMember() >= seat.Member && (c.Notary.Trusted || p.party == seat.Party) {
 		return p
 	}
 	return nil

@@ -71,11 +71,13 @@ func (st *seating) beatRecovery() {
 }
 
 // seatNodes lists the nodes that hold a seat, or will if this log is committed, or may in a longer one (seat_announce.go).
-func (st *seating) seatNodes() (nodes []string) {
-	for _, seat := range st.view.Seats.All() {
+func (st *seating) seatNodes() []string {
+	seats, claimants := st.view.Seats.All(), st.claimants()
+	nodes := make([]string, 0, len(seats)+len(claimants)+len(st.view.Heirs))
+	for _, seat := range seats {
 		nodes = append(nodes, seat.Node)
 	}
-	return slices.DeleteFunc(slices.Concat(nodes, st.claimants(), st.view.Heirs), func(node string) bool { return node == "" }) // a vacant seat
+	return slices.DeleteFunc(append(append(nodes, claimants...), st.view.Heirs...), func(node string) bool { return node == "" }) // a vacant seat
 }
 
 // claimants lists the nodes whose claims or announcements are in the log and not yet applied.
