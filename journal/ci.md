@@ -130,7 +130,7 @@ The first thing that the quick run's repeats found was `TestBenchNeighboursFailN
 
 ## The first run with one queue
 
-It took 42 minutes from an empty cache, so the aim of 25 was missed. The linter ended at 3 minutes, the builds at 5, and the last job with real pools at 22. The plain race job ended at 29. What is left is processor time. At 37 minutes the simulation had used 309 processor-minutes, and its run under the race detector 205, on a machine whose every thread was busy. They ended at 40 and 41 minutes. So the queue was not the longest lane, and the next step is a cheaper simulation, above all under the detector.
+It took 42 minutes from an empty cache, so the aim of 25 was missed. The linter ended at 3 minutes, the builds at 5, and the last job with real pools at 22. The plain race job ended at 29. What is left is processor time. At 37 minutes the simulation had used 309 processor-minutes, and its run under the race detector 205, on a machine whose every thread was busy. They ended at 40 and 41 minutes. So the queue was not the longest lane, and the next step is [a cheaper simulation](simulation-cost.md), above all under the detector.
 
 ## Fault runs on a crowded machine
 
