@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/pads"
@@ -124,6 +127,44 @@ func TestNothingThatABylawForbidsLandsAfterItsAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stoppedOnAFork makes a stop on a branch that is then undone. If isHidden, the other branch has an activation of "f" that was on its way.
+// It returns the answer to an activation after that.
+func stoppedOnAFork(t *testing.T, isHidden bool) string {
+	pool := providertest.New(t, providertest.Options{Nodes: 2})
+	n, do := directAt(t, pool)
+	v := pad(0)
+	v.Start, v.End = time.Now().Add(time.Hour), time.Now().Add(70*time.Minute)
+	require.Equal(t, http.StatusCreated, do(http.MethodPut, "/v1/flights/f", http.Header{}, plan(v)).Code)
+	activate := func() *httptest.ResponseRecorder {
+		return do(http.MethodPost, "/v1/flights/f/activate", http.Header{}, struct{}{})
+	}
+	pool.Weaken()
+	if isHidden {
+		n.IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.LoseAnswer })
+		require.Equal(t, http.StatusGatewayTimeout, activate().Code)
+		n.IndexLog.Intercept(nil)
+	}
+	back := pool.Branch()
+	pool.Weaken()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, stopFor("squall", 3*time.Hour)(attempts.AsDuty(t.Context()), pool.Node("alpha-2")))
+	back()
+	time.Sleep(2 * time.Second)
+	require.Zero(t, n.Index.Enacted("alpha"))
+	return activate().Body.String()
+}
+
+func TestAStopOutlastsAForkThatUndoesItsEnactment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.Contains(t, stoppedOnAFork(t, false), client.CodeGroundStop) })
+}
+
+func TestKnownIssueAForkHidesAnActivationFromAGroundStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := stoppedOnAFork(t, true)
+		known.Issue(t, strings.Contains(answer, client.CodeGroundStop) || strings.Contains(answer, "undone"), "its repeat is told to take off, and nothing is flagged")
+	})
 }
 
 func TestABurstOfBylawsSharesItsEnactments(t *testing.T) {
