@@ -53,6 +53,19 @@ The limit of 200 ms counts from when a batch was first asked for. A disk that ha
 
 That is about 19 µs for each call, or 5% of one core. A bulk's reports share one write. A refused report now also costs its sends at once, as an accepted one does, and the benchmark leaves that out.
 
+## When the disk does not take them
+
+Reports that were answered from memory [died with their taker](bugs/full-disk-and-a-crash-lose-a-report.md). Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Answer 503 until the disk has the report | A starved machine would refuse drones in the air, and a refused report belongs in the track too |
+| Mark a gap after every crash | A hung disk and a crash leave the same files, so the gap must last until the restart. Every track in the pool would get it |
+| Mark one only if the node's last word to its disk and to the provider differ | It still marks every track of a provider for the whole outage, since a thinned piece does not show its short holes |
+| Keep a reserve file for a full disk | It does nothing for a slow one |
+| Send the reports to any other provider | That shows exact positions to a third party |
+| Send them to the taker's siblings before the answer | Chosen (`tracks/lend.go`) |
+
 ## What was kept, against the first plan
 
 The plan was to delete `listened.go`. But `flown` would then say "no drone, and nothing lost" after every node had lost power, and a leg would be drawn across that loss. So nodes still vouch, and that is used only to add doubt. With no silence to protect, the allowance of 2 s went too.
@@ -68,7 +81,7 @@ The first run killed the home's nodes within seconds of the rival's wipe, and la
 ## What it gives up
 
 - **A rival's late reports carry no proof.** A proof of the pass cannot be checked once that pass has been replaced, and a restore replaces them all. Dropping such reports would lose confirmed ones, so they are kept and marked `unverified`. A lying rival can so add marked points to a track. They have their own buffers, so they cannot crowd out true ones.
-- While a disk is full, or takes over 200 ms for a write, reports are answered from memory. A crash then loses those that reached no node of their provider, and may leave no gap.
+- While a disk is full, or takes over 200 ms for a write, reports are answered once they have been sent to the taker's siblings. A crash then loses those that reached no other node, and leaves no gap in a hole of under 10 s.
 - A rival has the exact positions that it took on its disk for two minutes, or for as long as their provider is away.
 - A credential is checked against the node's own copy of the book. A report that comes just as its credential is revoked is recorded, and then refused.
 - A request that is turned away before its body is read, for its credential or for overload, leaves only a gap.

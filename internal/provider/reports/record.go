@@ -63,7 +63,7 @@ func (r *Report) Finish() {
 // BeginWrite may follow IsRoutine. The report is then written while it is judged, so that HandOver seldom waits.
 func (r *Report) BeginWrite() { r.batch.Begin() }
 
-// HandOver must come before any answer to a call's reports. They are then in this node's files, and so outlast its crash.
+// HandOver must come before any answer to a call's reports. They are then in this node's files or sent to its siblings, and so outlast its crash.
 // They have also been sent on, and so outlast its disk. It waits only for those files, briefly, and calls beforeWait first.
 func (d *Desk) HandOver(beforeWait func(), reports ...*Report) {
 	var isShared, isTold, isPending bool
@@ -80,8 +80,8 @@ func (d *Desk) HandOver(beforeWait func(), reports ...*Report) {
 	}
 	if isPending {
 		beforeWait()
-		for _, r := range reports {
-			r.batch.Wait()
-		}
+	}
+	for _, r := range reports {
+		r.batch.Wait()
 	}
 }

@@ -82,6 +82,33 @@ func TestAFullDiskDelaysNoAnswer(t *testing.T) {
 	})
 }
 
+func TestOnlyOwnReportsThatTheDiskLacksAreLentAndEachOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		write func() error
+		lent  int
+	}{
+		"sound": {func() error { return nil }, 0},
+		"full":  {func() error { return syscall.ENOSPC }, 3},
+		"slow":  {func() error { time.Sleep(time.Minute); return nil }, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, lent := openSpool(beforeWrites(vfs.NewMem(), c.write), "reports"), 0
+			s.lend = func(reports []taken) { lent += len(reports) }
+			for i := range 3 {
+				s.addBorrowed("a", []entry{someEntry(10 + i)})
+				b := s.add("a", someEntry(i))
+				b.Wait()
+				b.Wait()
+			}
+			require.Equal(t, c.lent, lent, name)
+			s.unwrittenBytes += maxUnwrittenBytes
+			s.add("a", someEntry(4)).Wait()
+			require.Equal(t, c.lent+1, lent, "%s, with no memory left", name)
+			time.Sleep(time.Hour)
+		})
+	}
+}
+
 func TestAParcelThatWasDeliveredBeforeItsWriteLeavesNoFile(t *testing.T) {
 	disk := vfs.NewMem()
 	s := openSpool(disk, "reports")

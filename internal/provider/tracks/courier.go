@@ -39,6 +39,8 @@ const (
 	savedMessage
 	// debtMessage has the sender's time, and the two spans of a debt, in milliseconds (8 each).
 	debtMessage
+	// lentMessage has the length of a provider's id (1), that id, and entries of its flights. Only siblings send it: see lend.go.
+	lentMessage
 )
 
 const (
@@ -100,10 +102,12 @@ type receipt struct {
 }
 
 func newCourier(c Config, k *Keeper) *courier {
-	return &courier{
+	own := &courier{
 		Config: c, keeper: k, spool: openSpool(c.Disk, c.Folder), started: time.Now(), offers: make(chan offer, 1024),
 		told: map[string][]byte{}, peers: map[string]peer{}, busy: map[string]bool{}, offering: map[string]bool{}, waiting: map[receipt]chan struct{}{},
 	}
+	own.spool.lend = own.lend
+	return own
 }
 
 // Keep takes a report of any provider's flight, and keeps it until that provider's book has it. It never waits for a log or a disk.
@@ -341,6 +345,10 @@ func (c *courier) receive(from, provider string, message []byte) {
 	switch message[0] {
 	case toldMessage:
 		c.hearTold(c.entriesFrom(provider, message[1:]))
+	case lentMessage:
+		if provider == c.Proposer.Provider {
+			c.borrow(message[1:])
+		}
 	case offerMessage:
 		if c.mark(c.offering, from, true) {
 			select {

@@ -66,6 +66,9 @@ type spool struct {
 	files sync.Mutex
 	// isClosed says that the files are left for the next run. files guards it.
 	isClosed bool
+	// lend is given the reports that are about to be answered, and that the disk lacks. lending is held meanwhile, and taken before mu.
+	lend    func([]taken)
+	lending sync.Mutex
 
 	mu sync.Mutex
 	// parcels are oldest first, and open has each provider's that still takes reports.
@@ -84,7 +87,7 @@ func openSpool(disk vfs.FS, folder string) *spool {
 	if disk == nil {
 		disk, folder = vfs.NewMem(), "reports"
 	}
-	s := &spool{disk: disk, folder: folder, open: map[string]*parcel{}, dropped: map[string]span{}}
+	s := &spool{disk: disk, folder: folder, open: map[string]*parcel{}, dropped: map[string]span{}, lend: func([]taken) {}}
 	names, _ := disk.List(s.folder) // It is made by the first write.
 	slices.Sort(names)
 	for _, name := range names {
@@ -105,9 +108,30 @@ func openSpool(disk vfs.FS, folder string) *spool {
 	return s
 }
 
+// add takes a report that this node is about to answer.
 func (s *spool) add(home string, e entry) *Batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	b := s.put(home, e)
+	if b == nil {
+		b = &Batch{spool: s, done: make(chan struct{})}
+		close(b.done)
+	}
+	b.unlent = append(b.unlent, taken{home, e})
+	return b
+}
+
+// addBorrowed takes reports that a sibling has answered. The next turn writes them.
+func (s *spool) addBorrowed(home string, entries []entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		s.put(home, e)
+	}
+}
+
+// put needs mu. It returns nil if there is no room.
+func (s *spool) put(home string, e entry) *Batch {
 	if s.unwrittenBytes >= maxUnwrittenBytes {
 		s.noteDropped(home, span{e.ms, e.ms + 1})
 		return nil
