@@ -57,7 +57,7 @@ func (w *worker) contacts(in *tree, self *flight, p *solids, delay int64, during
 	for _, v := range p.all {
 		moved := *v.volume
 		moved.Start, moved.End = v.Start+delay, v.End+delay
-		w.probe.aim(solid{&moved, v.points, v.outline})
+		w.probe.aim(solid{&moved, v.points, v.outline, v.reach})
 		around := w.box(v, span{moved.Start, moved.End}, during)
 		in.search(&around, func(it *item) {
 			s := w.states[it.state]

@@ -244,6 +244,15 @@ func (q *query) appendTo(b []byte) []byte {
 
 // eachQuery decodes a chunk. The query is good only during the visit.
 func eachQuery(b []byte, visit func(*query)) {
+	var q query
+	for len(b) > 0 {
+		b = q.readFrom(b)
+		visit(&q)
+	}
+}
+
+// readFrom decodes the first query of b, into the room that q has, and returns the rest.
+func (q *query) readFrom(b []byte) []byte {
 	varint := func() uint64 {
 		n, size := binary.Uvarint(b)
 		b = b[size:]
@@ -255,21 +264,18 @@ func eachQuery(b []byte, visit func(*query)) {
 		return n
 	}
 	float := func() float64 { return math.Float64frombits(word()) }
-	var q query
-	for len(b) > 0 {
-		caller, took, partial, numbers, seen := varint(), varint(), varint(), varint(), varint()
-		q.sent, q.cursor, q.area.Start, q.area.End = int64(word()), word(), int64(word()), int64(word())
-		q.caller, q.done, q.partial = uint32(caller), q.sent+int64(took), partial == 1
-		q.area.RadiusM, q.area.FloorM, q.area.CeilingM = float(), float(), float()
-		q.area.Outline, q.seen = q.area.Outline[:0], q.seen[:0]
-		for range numbers {
-			q.area.Outline = append(q.area.Outline, float())
-		}
-		for range seen {
-			q.seen = append(q.seen, uint32(varint()))
-		}
-		visit(&q)
+	caller, took, partial, numbers, seen := varint(), varint(), varint(), varint(), varint()
+	q.sent, q.cursor, q.area.Start, q.area.End = int64(word()), word(), int64(word()), int64(word())
+	q.caller, q.done, q.partial = uint32(caller), q.sent+int64(took), partial == 1
+	q.area.RadiusM, q.area.FloorM, q.area.CeilingM = float(), float(), float()
+	q.area.Outline, q.seen = q.area.Outline[:0], q.seen[:0]
+	for range numbers {
+		q.area.Outline = append(q.area.Outline, float())
 	}
+	for range seen {
+		q.seen = append(q.seen, uint32(varint()))
+	}
+	return b
 }
 
 // SetFaults notes a run's faults, to be saved with its history.

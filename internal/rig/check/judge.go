@@ -88,11 +88,7 @@ func (j *judge) judgeAll() {
 	each(j, j.Missions, (*worker).judgeMission)
 	each(j, j.Stays, (*worker).judgeStay)
 	each(j, j.forkedClearances, (*worker).judgeForkedClearance)
-	each(j, slices.Concat(j.Queries, j.forkedQueries), func(w *worker, chunk []byte) {
-		queries := 0
-		eachQuery(chunk, func(q *query) { w.judgeQuery(q); queries++ })
-		j.tally(func(r *Report) { r.Queries += queries })
-	})
+	j.judgeQueries(slices.Concat(j.Queries, j.forkedQueries))
 	j.judgeStreams()
 	j.countCalls()
 }

@@ -36,6 +36,8 @@ type solid struct {
 	*volume
 	points  []r3.Vector
 	outline uint64 // a hash of the outline alone
+	// reach is no less than the straight line from the first point to any of the solid, on the unit sphere.
+	reach float64
 }
 
 func newSolid(v *volume, into []r3.Vector) solid {
@@ -44,7 +46,18 @@ func newSolid(v *volume, into []r3.Vector) solid {
 		into = append(into, s2.PointFromLatLng(s2.LatLngFromDegrees(v.Outline[i+1], v.Outline[i])).Vector)
 		outline = mix(outline, math.Float64bits(v.Outline[i]), math.Float64bits(v.Outline[i+1]))
 	}
-	return solid{v, into, outline}
+	farthest := 0.0
+	for _, point := range into {
+		farthest = max(farthest, point.Sub(into[0]).Norm2())
+	}
+	return solid{v, into, outline, math.Sqrt(farthest) + v.RadiusM/leastRadiusM}
+}
+
+// isFarFrom is true only of solids that are well apart. It spares most of a plan's volumes the exact test.
+func (s *solid) isFarFrom(other *solid) bool {
+	const spare, spareM = 1.05, 1
+	reach := spare*(s.reach+other.reach) + spareM/leastRadiusM
+	return s.points[0].Sub(other.points[0]).Norm2() > reach*reach
 }
 
 // probe tests one solid against many. It projects outlines from the Earth's
@@ -76,7 +89,7 @@ func (p *probe) meets(s solid, delay int64) contact {
 }
 
 func (p *probe) meetsInSpace(s solid) contact {
-	if p.FloorM >= s.CeilingM || s.FloorM >= p.CeilingM {
+	if p.FloorM >= s.CeilingM || s.FloorM >= p.CeilingM || p.isFarFrom(&s) {
 		return apart
 	}
 	pair, known := [2]uint64{p.outline, s.outline}, &p.recent[(p.outline+s.outline)%uint64(len(p.recent))]

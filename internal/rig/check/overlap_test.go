@@ -74,3 +74,29 @@ func TestPolygonsAgreeWithS2(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsCalledFarIsApart(t *testing.T) {
+	far, near := 0, 0
+	rapid.Check(t, func(t *rapid.T) {
+		lng, lat := rapid.Float64Range(-180, 180).Draw(t, "lng"), rapid.Float64Range(-80, 80).Draw(t, "lat")
+		size := math.Pow(10, rapid.Float64Range(-7, 0).Draw(t, "size")) // in degrees
+		shapes := func(lat float64) []solid {
+			return []solid{outline(size*111_000, lng, lat), outline(0, lng, lat, lng+size/9, lat+size, lng-size/9, lat+size), outline(0, lng, lat, lng-size/9, lat-size, lng+size/9, lat-size)}
+		}
+		for step := range 60 {
+			for _, a := range shapes(lat) {
+				var p probe
+				p.aim(a)
+				for _, b := range shapes(lat + size*float64(step)/20) {
+					if p.isFarFrom(&b) {
+						far++
+						require.Equal(t, apart, p.meetsOutline(b))
+					} else {
+						near++
+					}
+				}
+			}
+		}
+	})
+	require.Positive(t, min(far, near))
+}

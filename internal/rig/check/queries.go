@@ -1,6 +1,52 @@
 package check
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const queriesPerTask = 1000
+
+// placedQuery says where a query is kept, and what part of the sky it asks about.
+type placedQuery struct {
+	patch         uint64
+	chunk, offset uint32
+}
+
+// patchOf numbers patches of about 2 km and 20 minutes.
+func patchOf(area *volume) (patch uint64) {
+	const perDegree, lasts = 50, 1200e6
+	for _, degrees := range area.Outline[:min(2, len(area.Outline))] {
+		patch = patch<<16 | uint64(uint16(int64((degrees+180)*perDegree)))
+	}
+	return patch<<32 | uint64(uint32(area.Start/lasts))
+}
+
+// judgeQueries takes them patch by patch. In the order in which they were asked, most of the time goes in waiting for memory.
+func (j *judge) judgeQueries(chunks [][]byte) {
+	byChunk := make([][]placedQuery, len(chunks))
+	onAllCores(len(chunks), func() func(int) {
+		var q query
+		return func(i int) {
+			for rest := chunks[i]; len(rest) > 0; {
+				offset := len(chunks[i]) - len(rest)
+				rest = q.readFrom(rest)
+				byChunk[i] = append(byChunk[i], placedQuery{patchOf(&q.area), uint32(i), uint32(offset)})
+			}
+		}
+	})
+	all := slices.Concat(byChunk...)
+	slices.SortFunc(all, func(a, b placedQuery) int { return cmp.Compare(a.patch, b.patch) })
+	each(j, slices.Collect(slices.Chunk(all, queriesPerTask)), func(w *worker, task []placedQuery) {
+		var q query
+		for _, at := range task {
+			q.readFrom(chunks[at.chunk][at.offset:])
+			w.judgeQuery(&q)
+		}
+		j.tally(func(r *Report) { r.Queries += len(task) })
+	})
+}
 
 func (w *worker) judgeQuery(q *query) {
 	during, node := span{q.sent, q.done}, w.Callers[q.caller].Node

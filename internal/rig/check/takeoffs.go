@@ -208,7 +208,7 @@ func (w *worker) isOverMissedPad(n uint32, p missedPad, c *call) bool {
 			return false
 		}
 		now.Start, now.End = max(now.Start, p.leaves), max(now.End, p.leaves+1)
-		w.probe.aim(solid{&now, v.points, v.outline})
+		w.probe.aim(solid{&now, v.points, v.outline, v.reach})
 		closed := w.Sightings[n].Plan
 		return closed == nil || w.probe.meetsAny(&state{plan: prepare(closed)}) != apart
 	})

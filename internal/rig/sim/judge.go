@@ -23,7 +23,6 @@ import (
 // judge reads what the recorder has postponed, empties the recorder and judges all that was in it.
 func judge(ctx context.Context, config Config, parts *meeting, recorder *check.Recorder) (report *check.Report, err error) {
 	began := time.Now()
-	defer meter.SpareMemory()()
 	step := func(format string, args ...any) {
 		config.sayf("judging, after %.1f s, with %d MB in use: %s", time.Since(began).Seconds(), meter.LiveHeap()/1e6, fmt.Sprintf(format, args...))
 	}
