@@ -49,11 +49,13 @@ func TestOneWrongAnswerIsFoundInARunThatOutgrowsMemory(t *testing.T) {
 		for _, planted := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScript(planted)
-				s.Postpone(0)
+				s.Postpone(2 * reelBytes)
 				s.longRun()
 				for i := range s.postponed.tapes {
-					require.LessOrEqual(t, len(s.postponed.tapes[i].reels), 1)
+					require.LessOrEqual(t, len(s.postponed.tapes[i].reels), 3, "those that there is room for, and the one being filled")
 				}
+				synctest.Wait()
+				require.Equal(t, hasDisk, len(s.postponed.reserved.reels) == 0)
 				spilled, err := s.Resume()
 				require.NoError(t, err)
 				require.Equal(t, []bool{hasDisk, !hasDisk}, []bool{spilled > 0, s.ReadEarly() > 0})
