@@ -42,14 +42,13 @@ func (x *Index) NextCustodian(e *Entry, legs []geo.Leg, at int64) string {
 // custody passes to the latest leg that has begun and that the drone has reached. It never goes
 // back, unless a false present made the last handoff.
 func (e *Entry) nextCustodian(r *rules, legs []geo.Leg, at int64) string {
-	v := r.charter.InForce()
 	begins, _ := e.Plan.Span()
 	switch {
-	case v < 5, at < e.CustodySince:
+	case at < e.CustodySince:
 		return DueCustodian(e.Owner, legs, at)
 	case at < begins: // Until a new plan begins, the drone is still where it was.
 		return e.Custodian
-	case !custodyFollowsDrones(v), r.members[e.Custodian] == nil: // A provider that has been removed watches nothing.
+	case !custodyFollowsDrones(r.charter.InForce()), r.members[e.Custodian] == nil: // A provider that has been removed watches nothing.
 		return DueCustodian(e.Owner, legs, at)
 	}
 	var unreached []string
@@ -127,7 +126,11 @@ func (c *Handoff) prepare(s *state, party string) step {
 		}
 		rules := s.rules.Load()
 		legs := r.slot.legsIn(rules.regionsFor(r.entry.Owner))
-		if at > max(by+ClockLead, reached) || r.entry.nextCustodian(rules, legs, at) != party {
+		due := r.entry.nextCustodian(rules, legs, at)
+		if s.version() < 5 {
+			due = DueCustodian(r.entry.Owner, legs, at)
+		}
+		if at > max(by+ClockLead, reached) || due != party {
 			return because(WrongState, "custody is not due to pass to %s", party)
 		}
 		e := *r.entry
