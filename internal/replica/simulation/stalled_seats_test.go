@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/base/known"
 )
 
 // longStalls is the longest stall of the benchmarks, and leavesWithin is time enough to notice such stalls and to move.
@@ -180,4 +181,14 @@ func TestSchedulesWithStallingMachines(t *testing.T) {
 		w.run(3 * time.Second)
 		w.requireWhole()
 	})
+}
+
+// An entry is certified only once all three hold it, and the one that stalls has no sibling.
+func TestKnownIssueAStallingNodeThatEveryEntryNeedsSlowsAll(t *testing.T) {
+	w := newMeteredPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	slow := w.followers()[0]
+	w.stall(longStalls, slow)
+	w.run(leavesWithin)
+	slowest := w.slowestWrite(3*time.Second, allBut(w.all, slow))
+	known.Issue(t, slowest < 4*w.roundTrip, "a write at a sound provider took %v", slowest)
 }
