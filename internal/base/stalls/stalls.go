@@ -1,8 +1,8 @@
 // Package stalls tells whether a process keeps being stopped, as on a machine that its host starves.
 //
-// A process finds that out for itself, since its timers come late. One pause says little about the next, so
-// the longest is left out of the case against a node. And a host may starve every node alike, so whoever
-// would move work away must compare two nodes, with [Reading.WorseThan]. See journal/stalling-seats.md.
+// A process finds that out for itself, since its timers come late or the kernel says so. One pause says little about
+// the next, so the longest is left out of the case against a node. And a host may starve every node alike, so
+// whoever would move work away must compare two nodes, with [Reading.WorseThan]. See journal/stalling-seats.md.
 package stalls
 
 import (
@@ -79,15 +79,27 @@ type Watcher struct {
 }
 
 // Watch returns a Watcher, whose readings are good until ctx ends.
-func Watch(ctx context.Context) *Watcher {
+func Watch(ctx context.Context) *Watcher { return watch(ctx, readTheft) }
+
+func watch(ctx context.Context, read func() theft) *Watcher {
 	w := &Watcher{began: cadence.Last().Add(-cadence.Step)}
-	go func() {
-		for ctx.Err() == nil {
-			w.Reading()
-			time.Sleep(cadence.Step - time.Since(w.began)%cadence.Step)
-		}
-	}()
+	go w.run(ctx, read)
 	return w
+}
+
+func (w *Watcher) run(ctx context.Context, read func() theft) {
+	last, readAt := read(), time.Now()
+	for ctx.Err() == nil {
+		w.Reading()
+		if time.Since(readAt) > theftEvery-cadence.Step/2 {
+			latest := read()
+			w.mu.Lock()
+			w.meter.Robbed(latest.shareSince(last))
+			w.mu.Unlock()
+			last, readAt = latest, time.Now()
+		}
+		time.Sleep(cadence.Step - time.Since(w.began)%cadence.Step)
+	}
 }
 
 // Reading includes a stall that has only just ended.

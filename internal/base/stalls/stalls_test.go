@@ -92,7 +92,7 @@ func TestProcessesThatAreStoppedTogetherAreNoWorseThanEachOther(t *testing.T) {
 func TestAWatcherFindsNoStallInAProcessThatRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		w := Watch(ctx)
+		w := watch(ctx, func() theft { return theft{} })
 		time.Sleep(time.Minute)
 		require.Zero(t, w.Reading())
 
@@ -103,5 +103,26 @@ func TestAWatcherFindsNoStallInAProcessThatRuns(t *testing.T) {
 			w.Reading()
 		}
 		require.True(t, w.Reading().Stalling)
+	})
+}
+
+func TestAMachineThatLosesMuchTimeEvenlyKeepsStalling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		booted := time.Now().Add(-time.Hour)
+		losing := func(share float64) *Watcher {
+			return watch(ctx, func() theft {
+				all := 8 * time.Since(booted).Seconds()
+				return theft{stolen: share * all, all: all}
+			})
+		}
+		sound, robbed, alike := losing(0.1), losing(0.4), losing(0.3)
+		time.Sleep(4 * time.Second)
+		require.True(t, robbed.Reading().WorseThan(sound.Reading()))
+		time.Sleep(time.Minute)
+		require.Zero(t, sound.Reading())
+		require.False(t, robbed.Reading().WorseThan(alike.Reading()))
+		stop()
+		time.Sleep(cadence.Step)
 	})
 }
