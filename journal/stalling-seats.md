@@ -22,11 +22,15 @@ Leaving out the longest does two jobs. One pause counts for nothing. And if all 
 | Option | The catch |
 |---|---|
 | Peers time a node's silences, as they already do for status | They cannot tell its stalls from their own, or from a bad link, and see none under 250 ms. A rival's word would move a seat |
-| The kernel's count of stolen time | It misses a stopped or throttled process, and only Linux has it |
+| The kernel's count of stolen time, alone | It misses a stopped or throttled process, and only Linux has it |
 | The core times its own beats | It would count waits for its own lock, each log would have its own figure, and every simulated schedule with a pause would take another path |
 | **One timer for the process, which the core is told of** | Older schedules do not meet the new rules, so they have schedules of their own |
 
 A stall first counted from 30 ms. At scale 5 on separate machines the usual slow machine has many stalls of 5 to 50 ms, so it now counts from 10. In traces of three sound nodes there, the latest of 122 timers was 8 ms late. With 15 nodes on five overloaded cores, nothing moved in 40 s at either limit.
+
+**Late timers were not enough.** In two later runs at that size, a machine lost 39% of its time to its host, and kept its callers and its place as a holder. The likely reason is that a host stops one processor at a time, and any other can run the timer. So what the kernel counts as stolen in a second, beyond 15%, now counts as one stall. Counting all of it would have made every rented machine a poor heir.
+
+That rule has not run on separate machines. Their kernels' counts were replayed through it. It marked that machine for 67 and 89 s of the two runs, and no other. In two longer runs it marked one of the fifteen 4 times in 448 s, and 10 times in 691 s.
 
 ## What moves
 
@@ -47,6 +51,8 @@ These figures are from the simulation, with ten seeds of 20 s and writes at the 
 | The leader, where providers have one node | 1.3%; 50 | The same | The same |
 
 A seat moved 0.9 to 2.3 s after its stalls began, and 1.1 to 4.2 s in a pool of three, whose every step waits for it.
+
+At scale 5 on fifteen machines, a seat moved about 1.6 s after its first stall, and a leader's about 1.1 s after. Nothing else moved.
 
 The last row shows that **the first rule gains nothing in long stalls**. It matters for those under 150 ms. Followers replaced such a leader in 1.7 to 3.4 s, and then rested for 10 s or more. It now resigns in 1.2 to 1.9 s, with no rest for the next.
 
@@ -92,4 +98,4 @@ It also left a mirror that could reach no rival unavailable, although its seat s
 - **The first two seconds.** A rule that ignores one pause must sit through two or three stalls. A leader's first long stall also costs everyone an election, of about 0.3 s.
 - **A node that every entry needs.** In a pool of two, no seat is offered. In a pool of three, a provider with one node has no heir. All then wait through each stall, since going on without that seat would give up certifying. Test: `TestKnownIssueAStallingNodeThatEveryEntryNeedsSlowsAll`.
 - **A provider's only node** holds up its own callers, in a pool of any size.
-- A node counts as steady only once it has run for 10 s.
+- A node counts as steady only once it has run for 10 s. At first that held only for what it told its peers, so on a starved host a restarted mirror went round its seat.

@@ -18,8 +18,13 @@ func (c *Core) readStalls() {
 	}
 }
 
+// knowsOwnStalls is false for a node that has just started, and so has had no time to stall.
+func (c *Core) knowsOwnStalls() bool {
+	return c.Stalls != nil && c.now-c.reads.begunAt >= stalls.HalfLife
+}
+
 func (c *Core) describeStalls(s *wire.Status) {
-	if c.Stalls != nil && c.now-c.reads.begunAt >= stalls.HalfLife {
+	if c.knowsOwnStalls() {
 		s.LostMillis = 1 + uint32(c.stalled.Lost.Milliseconds())
 	}
 	if c.stalled.Stalling {
@@ -35,7 +40,8 @@ func (c *Core) stallsMoreThan(p *peer) bool {
 
 // stallsLessThan reports whether a peer keeps stalling, and this node is far steadier.
 func (c *Core) stallsLessThan(p *peer) bool {
-	return stalls.Reading{Repeated: p.repeatedStalls(), Stalling: p.repeatedStalls() != 0}.WorseThan(c.stalled)
+	theirs := stalls.Reading{Repeated: p.repeatedStalls(), Stalling: p.repeatedStalls() != 0}
+	return c.knowsOwnStalls() && theirs.WorseThan(c.stalled)
 }
 
 // repeatedStalls is zero unless the peer says that it keeps stalling.

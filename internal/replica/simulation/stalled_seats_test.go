@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 // longStalls is the longest stall of the benchmarks, and leavesWithin is time enough to notice such stalls and to move.
@@ -154,6 +155,25 @@ func TestAHostThatStarvesEveryNodeSetsOffNoRoundOfHandovers(t *testing.T) {
 			require.True(t, len(offers) == 0 || apart && len(offers) == 1, "%d seats were offered", len(offers))
 		})
 	}
+}
+
+func TestARestartedMirrorDoesNotTakeItselfForSteadierThanItsSeat(t *testing.T) {
+	w := newMeteredPool(t, 1, fifteen)
+	end := w.stall(longStalls, w.all...)
+	w.run(2 * leavesWithin)
+	end()
+	seat := w.holders()[0]
+	mirror := allBut(w.nodesOf(seat.party), seat)[0]
+	mirror.crash(false)
+	mirror.start()
+	w.run(2 * time.Second)
+	asksRivals := false
+	mirror.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		asksRivals = asksRivals || to.party != mirror.party && env.Status.GetListen()
+		return env
+	}
+	w.run(time.Second)
+	require.False(t, asksRivals)
 }
 
 // Handovers for stalls meet every other fault here.
