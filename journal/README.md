@@ -298,6 +298,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [runs-at-size](runs-at-size.md) | Later runs at size, and of a nation | Record |
 | [the-leaders-window](the-leaders-window.md) | The leader prepares what is on its way to the seats, so a round trip does not bound the log | In force |
 | [where-the-time-goes](where-the-time-goes.md) | Stages of a filing and machines' time, up to scale 10 and a nation | Record |
+| [five-minutes-at-scale-5](five-minutes-at-scale-5.md) | Where the time goes at scale 5, before and after the cures for slow machines and overload | Record |
 | [first-version](first-version.md) | The first whole version, which later ones are measured against | Record |
 | [earlier-figures](earlier-figures.md) | The figures of v0.3.0 | Record |
 | [figures-of-v0.4.0](figures-of-v0.4.0.md) | The figures of v0.4.0 | Record |
@@ -322,8 +323,10 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [checker](checker.md) | Judging a pool from outside | Partly superseded by [judging-drones](judging-drones.md) |
 | [judging-drones](judging-drones.md) | Judging drones from outside | In force |
 | [judging-by-place](judging-by-place.md) | Each load machine judges one share of the ground | In force |
+| [judging-long-runs](judging-long-runs.md) | A long run is judged from disk, one large thing at a time | In force |
 | [quieter-faults](quieter-faults.md) | Making fault runs find what they had missed | In force |
 | [test-time](test-time.md) | A quick run of the tests | In force |
+| [simulation-cost](simulation-cost.md) | A cheaper simulation with every seed as it was, and what the race detector costs it | In force |
 | [ci](ci.md) | CI that fails only for a reason, and says which | In force |
 | [can-the-tests-fail](can-the-tests-fail.md) | Each safeguard removed in turn, to see which tests notice | Record |
 | [checks-that-excused-too-much](checks-that-excused-too-much.md) | Checks that passed planted faults | Record |
