@@ -53,6 +53,7 @@ func (r *Result) Print(w io.Writer) {
 	}
 	r.printBurst(w)
 	r.printOverload(w)
+	r.printOutage(w)
 	if troubles[r.Scenario] != nil || r.Burst != nil {
 		var medians, longest []meter.Wait
 		for _, s := range r.Seconds {

@@ -149,9 +149,11 @@ type Result struct {
 	ViaGoClient []Group `json:"via_go_client,omitempty"`
 	// Providers has the scenario's own classes, for each provider.
 	Providers []Group `json:"providers,omitempty"`
-	// Metros is for the nation, and Burst and Overload for those scenarios. HoldThrough runs from a weather hold's start to its last answer.
+	// Metros is for the nation, Burst and Overload for those scenarios, and Outage for PowerCut and Withheld.
+	// HoldThrough runs from a weather hold's start to its last answer.
 	Burst       *BurstResult      `json:"burst,omitempty"`
 	Overload    *OverloadResult   `json:"overload,omitempty"`
+	Outage      *Phases           `json:"outage,omitempty"`
 	Metros      []MetroResult     `json:"metros,omitempty"`
 	HoldThrough meter.Wait        `json:"hold_through_ms,omitempty"`
 	Lost        []string          `json:"lost_providers,omitempty"`
@@ -287,6 +289,9 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	}
 	if config.Scenario == Overload {
 		r.addOverload(surviving, m.Capacity)
+	}
+	if config.Scenario == PowerCut || config.Scenario == Withheld {
+		r.addOutage(surviving)
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Waits)) {
 		row := meter.Row{Name: name, Summary: meter.Summarize(m.Waits[name])}

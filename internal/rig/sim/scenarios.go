@@ -55,6 +55,8 @@ func Scenarios() []Scenario {
 		{"frozen", "the leader's provider freezes, and then the next leader's", usual, nil, peakClasses},
 		{"slow", "the leader's provider slows to a round trip of 160 ms", usual, nil, peakClasses},
 		{"starved", "the leader's provider runs for a tenth of the time", usual, nil, peakClasses},
+		{PowerCut, "every node is killed, and started again 4 s later", usual, nil, nil},
+		{Withheld, "every node runs for a quarter of the time, until half of the run is over", usual, nil, nil},
 		{"rolling", "every node is stopped and started in turn", usual, nil, peakClasses},
 		{"empty", "a provider returns with nothing of the index, over 50 Mbit/s", usual, nil, peakClasses},
 		{"handshakes", "4,000 new callers reach the leader over TLS at once, three times", usual, nil, peakClasses},

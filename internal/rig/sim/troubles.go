@@ -131,5 +131,6 @@ var troubles = map[string]func(*Load, Target){
 	"slow": addSlowLinks, "starved": addStarving, "frozen": addFreezes, "rolling": addRolling, "empty": addEmptyReturn,
 	"zone": addZoneLoss, "frozen-node": addFrozenNodes,
 	"slow-mirror": stalling("mirror"), "slow-seat": stalling("seat"), "slow-leader": stalling("leader"),
+	PowerCut: atEveryNode(cutPower), Withheld: atEveryNode(withhold),
 	"handshakes": addHandshakes, "restart": func(l *Load, t Target) { l.addRestarts(t.Local) },
 }
