@@ -5,9 +5,14 @@ package balance
 // A node may rightly take 5 s to answer, so no timeout can be that short. But a node that is only busy, or waits for
 // the pool, still gives a sign of life at once. So a node that has been quiet is asked for one, and is left if it stays
 // silent while another answers. On a slow link all are slow alike, and none is left. See journal/leaving-a-node.md.
+//
+// On a starved host all nodes stall in turn. Leaving one closes the connection of each call there, and the next node stalls
+// before the handshakes are through, so nothing is ever answered. So a node is left only for a sibling whose own
+// recent stalls were much shorter: journal/when-every-node-stalls.md.
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -19,19 +24,41 @@ const (
 	QuietFor = 150 * time.Millisecond
 	// AskEvery is the gap before the same call asks again.
 	AskEvery = 250 * time.Millisecond
-	// The others are asked othersAfter that, and the node is frozen after frozenAfter, or thrice the time that another took.
+	// The others are asked othersAfter that, and the node is frozen after frozenAfter, or twice the slowest of another's recent signs.
 	othersAfter, frozenAfter = 40 * time.Millisecond, 110 * time.Millisecond
 	// avoidFrozenFor is how long a frozen node is avoided, unless it gives its sign of life sooner.
 	avoidFrozenFor = 10 * time.Second
 	// probeGrace is how long a probe goes on once its answer is not needed. Cutting it off closes its connection,
 	// so every client would greet nodes that are all slow with new handshakes, several times a second.
 	probeGrace = time.Second
+	// A node's slowest sign of life counts as at most longestStall, and for half after stallHalfLife.
+	stallHalfLife, longestStall = 5 * time.Second, time.Second
 )
 
 // life is what a caller knows of whether a node runs. Its times are in Unix nanoseconds.
 type life struct {
 	heardAt, frozenUntil atomic.Int64
 	examination          singleflight.Group // All calls share one.
+	slowest              atomic.Pointer[sign]
+}
+
+// sign is a sign of life: when it came, and how long it took.
+type sign struct {
+	came time.Time
+	took time.Duration
+}
+
+// noteSign takes in a sign of life that was asked for at a time. It returns how long the slowest of late took.
+func (l *life) noteSign(asked time.Time) time.Duration {
+	took := time.Since(asked)
+	if slowest := l.slowest.Load(); slowest != nil {
+		faded := time.Duration(float64(slowest.took) * math.Exp2(-time.Since(slowest.came).Seconds()/stallHalfLife.Seconds()))
+		if faded > took {
+			return faded
+		}
+	}
+	l.slowest.Store(&sign{time.Now(), min(took, longestStall)})
+	return took
 }
 
 // NoteLife notes that the node has answered anything, or a part of it.
@@ -57,7 +84,8 @@ func examine[M Member](at M, nodes []M, limit time.Duration, probe func(context.
 	var alive atomic.Bool
 	go func() {
 		defer answered() // A node that is stopping refuses connections, and still finishes its work.
-		if probe(asking, at) {
+		if asked := time.Now(); probe(asking, at) {
+			n.life.noteSign(asked)
 			alive.Store(true)
 			n.life.frozenUntil.Store(0) // It had only stalled, so its share goes back to it.
 		}
@@ -92,7 +120,10 @@ func outlived[M Member](ctx context.Context, at M, nodes []M, probe func(context
 		}
 		defer time.AfterFunc(othersAfter, func() {
 			asked := time.Now()
-			if probe(lingering, other) && wait(ctx, max(frozenAfter-othersAfter-time.Since(asked), 2*time.Since(asked))) {
+			if !probe(lingering, other) {
+				return
+			}
+			if slowest := other.known().life.noteSign(asked); wait(ctx, max(frozenAfter-othersAfter-time.Since(asked), 2*slowest)) {
 				lives <- struct{}{}
 			}
 		}).Stop()
