@@ -40,3 +40,15 @@ func TestAFloodsGoodputAndRecoveryAreCountedAndOnlyOthersFailuresFailTheRun(t *t
 	m.Samples = append(m.Samples, sample{Class: sharedEmergency, Wait: meter.Forever})
 	require.ErrorContains(t, summarize(config, make([]client.PoolProvider, 2), m).Err(), "1 requests failed")
 }
+
+func TestAnOutagesRecoveryIsCountedFromItsEnd(t *testing.T) {
+	m := new(measurement) // The power is off from 2 s to 6 s.
+	for at := int32(0); at < 16_000; at += 10 {
+		m.Samples = append(m.Samples, sample{Class: query, DueMs: at, Wait: 30_000})
+		if 2000 <= at && at < 9000 {
+			m.Samples[len(m.Samples)-1].Wait = 900_000
+		}
+	}
+	outage := summarize(NewConfig(PowerCut, 1, 1, 16*time.Second), make([]client.PoolProvider, 1), m).Outage
+	require.Equal(t, []meter.Wait{30_000, 900_000, 3_000_000}, []meter.Wait{outage.Before.P99, outage.During.P50, outage.Recovery})
+}
