@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/backlog"
 )
 
 var threeNodes = []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}
@@ -79,5 +81,56 @@ func TestCallsKeepTheirConnectionsWhileEveryNodeStalls(t *testing.T) {
 		nodes.frozen.Store("a.invalid")
 		offer(t, c, &calls, 100, 3*time.Second, func(took time.Duration) { assert.Less(t, took, 2*time.Second, "a frozen node is still left") })
 		calls.Wait()
+	})
+}
+
+// restarting is a provider that answers 500 calls a second, in their order, unless it is down.
+type restarting struct {
+	down atomic.Bool
+
+	mu       sync.Mutex
+	busyTill time.Time
+	// most is the most calls that have been in progress, each of which needs a connection.
+	inProgress, most int
+}
+
+func (p *restarting) RoundTrip(r *http.Request) (*http.Response, error) {
+	const work, round = 2 * time.Millisecond, 40 * time.Millisecond
+	if p.down.Load() {
+		return nil, syscall.ECONNRESET
+	} else if r.URL.Path == "/healthz" {
+		return answerAfter(r, 0)
+	}
+	p.mu.Lock()
+	queued := max(0, time.Until(p.busyTill)) + work
+	p.busyTill, p.inProgress = time.Now().Add(queued), p.inProgress+1
+	p.most = max(p.most, p.inProgress)
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.inProgress--
+	}()
+	return answerAfter(r, queued+round)
+}
+
+func TestNewCallsPassThoseThatAnOutageLeftBehind(t *testing.T) {
+	oneThread(t)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		provider := new(restarting)
+		c, err := client.New(client.Config{URLs: threeNodes, Transport: &backlog.Transport{Next: provider, Connections: 1024}})
+		require.NoError(t, err)
+		var calls sync.WaitGroup
+		offer(t, c, &calls, 250, time.Second, func(time.Duration) {})
+		provider.down.Store(true)
+		var latest atomic.Int64
+		offer(t, c, &calls, 250, 8*time.Second, func(time.Duration) { latest.Store(time.Now().UnixNano()) })
+		provider.down.Store(false)
+		back := time.Now()
+		offer(t, c, &calls, 250, 10*time.Second, func(took time.Duration) { assert.Less(t, took, 400*time.Millisecond) })
+		calls.Wait()
+		require.Less(t, provider.most, 200)
+		require.Less(t, time.Unix(0, latest.Load()).Sub(back), 10*time.Second, "the spare capacity needs 8 s for them")
 	})
 }
