@@ -59,3 +59,31 @@ func TestAnotherOperatorsRefusalIsNotHeldForAFlood(t *testing.T) {
 		require.Zero(t, refuse("other"))
 	})
 }
+
+func TestAFloodsRepeatsAreBookedAtAPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, flood := New(1), Caller{Name: "flood", Heedless: true}
+		book := func(caller Caller, class Class) time.Duration {
+			ticket := enter(t, s, caller, class)
+			defer ticket.Leave()
+			return ticket.BookRepeat()
+		}
+		inSecond := map[int]int{}
+		for range 10 * refusalsPerSecond {
+			inSecond[int(book(flood, Write).Seconds())]++
+		}
+		for second := 1; second < 9; second++ {
+			require.Equal(t, refusalsPerSecond, inSecond[second])
+		}
+		for range 30 * refusalsPerSecond {
+			book(flood, Write)
+		}
+		require.Equal(t, longestAdvice, book(flood, Write))
+		require.Zero(t, book(Caller{Name: "other", Heedless: true}, Write))
+		require.Zero(t, book(Caller{Name: "flood"}, Write))
+		require.Zero(t, book(flood, Urgent))
+		require.Zero(t, book(flood, Read))
+		time.Sleep(longestAdvice + time.Second)
+		require.Zero(t, book(flood, Write))
+	})
+}

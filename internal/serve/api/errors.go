@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -121,7 +122,9 @@ func (c *Call) fail(err error) {
 // AdviseOn sets the header that tells a client what to do about an error's status, if it has one.
 func (c *Call) AdviseOn(status int) {
 	switch status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusTooManyRequests:
+		c.Writer.Header().Set("Retry-After", strconv.Itoa(1+int(c.ticket.BookRepeat()/time.Second)))
+	case http.StatusServiceUnavailable:
 		c.Writer.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		c.Writer.Header().Set("WWW-Authenticate", "Bearer")

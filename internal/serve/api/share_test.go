@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -133,4 +134,22 @@ func TestAnAnswerSaysWhetherItWaitedForItsTurn(t *testing.T) {
 		n.server.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/waits/"+wait, nil))
 		require.Equal(t, want, w.Header().Get(backlog.WaitedHeader), wait)
 	}
+}
+
+func TestOnlyAPlainWriteIsToldOfItsOperatorsBookedRepeats(t *testing.T) {
+	t.Parallel()
+	n := serveOne(t)
+	n.server.Handle("PUT /full", Route{Class: Write, Serve: func(_ context.Context, c *Call) error {
+		for range 100_000 {
+			c.ticket.BookRepeat()
+		}
+		return admission.ErrOverloaded
+	}})
+	plain, err := http.ReadResponse(bufio.NewReader(n.begin(t, "PUT /full", n.Credentials.Operator, 0)), nil)
+	require.NoError(t, err)
+	defer plain.Body.Close()
+	require.Equal(t, http.StatusTooManyRequests, plain.StatusCode)
+	require.NotContains(t, []string{"", "1"}, plain.Header.Get("Retry-After"))
+	stated := failure(t, 429, n.operator.Do(t.Context(), client.Request{Method: http.MethodPut, Path: "/full"}, nil))
+	require.Equal(t, time.Second, stated.RetryAfter)
 }
