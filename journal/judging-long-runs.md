@@ -46,7 +46,7 @@ No rule changed.
 2. A part writes each share to a file, and its streams to another, and frees its history.
 3. Shares travel in small parcels, from all parts at once, into one set of tables.
 4. A share gets its own events. Of the others it gets only a stream's last, its resyncs, and those whose cursor some stream resumed from. Nothing else was ever read from a blanked event.
-5. After the run the heap may pass what is live by a third, or reach two thirds of the budget.
+5. After the run the heap grows by only a third between collections.
 
 During the run the heap still grows to its budget of 16 GB, on purpose: a smaller one would mean more collections among the waits.
 
@@ -76,15 +76,34 @@ The machine's speed varied twofold between replays, so each change's gain is giv
 
 Three mistakes were planted in the replay: one reservation left out of one answer, one event dropped and one repeated. They broke *visible*, *event gap* and *event once*, and nothing else was reported. Every planted fault in the checker's tests is now also read back from disk, and those that can be split go through the parcels.
 
-## What a full run needs
+## The full run
 
-These are estimates from the figures above, for each part, over 300 s.
+Scale 5 for 300 s, from five machines that each gave its part 7 cores, was **judged whole, with no wrong answer.** That build lacked the two changes above, and had the memory limit that is described below.
 
-| | Unread answers | Its history | Then its share | With the collector's third |
-|---|---|---|---|---|
-| Scale 5, five parts | 15 GB, of which 13 on disk | 7.5 GB | 8.5 GB | 11.5 GB |
-| Scale 10, ten parts | 23 GB, of which 19 to 21 on disk | 12.5 GB | 12 GB | 17 GB |
+| For each part | Estimated from the replay | Measured |
+|---|---|---|
+| Unread answers on disk | 13 GB | 13.1 to 13.2 GB |
+| Its history | 7.5 GB | 7.8 to 8.3 GB, after 65 to 84 s |
+| The shares' files, once the answers' file is freed | 6 GB | 6.3 to 6.5 GB, after 110 to 126 s |
+| Its share, live | 8.5 GB | 7.6 to 9.7 GB, and 114 to 298 s to judge |
+| Judging in all | 100 to 130 s | 455 to 472 s |
+| The most that the process held | | 19.4 to 22.3 GB, during the load |
 
-The shares' files take about 6 GB, after the answers' file has been freed.
+**The estimate of time was wrong by four times.** The replay had the collector off, and that build held the heap under a memory limit of a third more than was live. The gaps between objects count towards such a limit, so it leaves little room, and the share with the most memory was by far the slowest. The replay shows the same, in a share of about 450 MB:
 
-**Memory still grows with the length of a run,** by about 1.6 GB a minute at scale 5. So 32 GB would judge about a quarter of an hour, but a disk of 20 GB is full after eight minutes. The ground is cut by the number of plans, so a run whose subscriptions crowd one place is judged unevenly.
+| The collector's rule | Collections | Processor seconds | MB held |
+|---|---|---|---|
+| A limit of 600 MB | 44 to 54 | 17.7 to 20.7 | |
+| A limit of 900 MB | 4 | 7.5 and 9.6 | |
+| **Growth by a third** | 8 or 9 | 9.2 to 10.8 | 750 to 790 |
+| Growth to double | 3 | 9.2 | 1,040 |
+
+So the limit is gone. The full run has not been timed since.
+
+In that run the generator's lateness had a p99 of 14 ms, against 4 to 6 in three other runs, on other machines and with no file. The cause is not shown. On three cores with memory to spare, 20,000 answers of 2.3 kB a second were recorded as punctually with the file as without: a p99 of 1.1 ms either way. Two suspects remain. A run that long passes the heap's budget, and collects among the waits. And 13 GB of file pages beside that heap fill the machine, so the kernel must reclaim.
+
+## What stands in the way
+
+- **Memory still grows with the length of a run,** by about 1.6 GB of live heap a minute at scale 5. A disk of 20 GB is full after about eight minutes.
+- **Scale 10 with ten parts has not been run.** By the same estimate a part gets 23 GB of answers, which a disk of 20 GB and the memory that is allowed just hold. It then has 12 to 14 GB live, and holds up to 24 GB.
+- The ground is cut by the number of plans, so a run whose subscriptions crowd one place is judged unevenly.

@@ -205,7 +205,7 @@ func (w *worker) judgeSequence(events []event, what lazy) int64 {
 		entry  uint32
 		kind   eventKind
 	}
-	delivered, latest := map[identity]bool{}, map[*flight]*state{}
+	delivered, latest := make(map[identity]bool, len(events)), map[*flight]*state{}
 	for _, e := range events {
 		seen := &w.sights[e.Sighting]
 		id := identity{e.Cursor, seen.entry, e.Kind}

@@ -48,23 +48,12 @@ func PostponeCollection(requests int) (resume func()) {
 	})
 }
 
-// SpareMemory keeps the heap within two thirds of HeapBudget, until restore. If nearly that much is
-// in use, it allows a third more than is, since near a limit the runtime collects without pause.
+// SpareMemory lets the heap grow by only a third between collections, until restore. A memory limit would not do:
+// the gaps between objects count towards one, and the runtime then collects without pause.
 func SpareMemory() (restore func()) {
-	least, limit := int64(HeapBudget()/3*2), debug.SetMemoryLimit(-1)
+	percent := debug.SetGCPercent(33)
 	runtime.GC()
-	ctx, stop := context.WithCancel(context.Background())
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for more := true; more; more = sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
-			debug.SetMemoryLimit(max(least, LiveHeap()/3*4))
-		}
-	})
-	return func() {
-		stop()
-		watching.Wait()
-		debug.SetMemoryLimit(limit)
-	}
+	return func() { debug.SetGCPercent(percent) }
 }
 
 // LiveHeap returns the bytes that were in use at the last collection.
