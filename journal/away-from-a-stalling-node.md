@@ -30,6 +30,16 @@ The generator's sender does the same, and each operator's sender finds the node 
 | The node says nothing | 202; 255 | 306; 304 | 87; 82 |
 | It says that it stalls | 69; 71 | 139; 148 | 11; 12 |
 
+At the whole peak, on 32 cores, with `--round-trip 30ms`, each cell is one run's clearance p99 in ms. "Before" already [moves the seat and the lead](stalling-seats.md), and "after" adds this change and the book's. The runs of a minute had new seeds and a later build. No request failed, and no answer was wrong.
+
+| | 25 s, before | 25 s, after | 60 s, after |
+|---|---|---|---|
+| `slow-mirror`, with the patch | 360\* | 138\* | 67 |
+| `slow-seat` | 393\* | 77 | 62 |
+| `slow-leader` | 293 | 282 | 105 |
+
+A star marks a void run, in which the host withheld much of the machine's time. So only the last row compares like with like. Its worst class has 127 corridors. Its ordinary plans went from 222 to 175, and its queries from 129 to 68.
+
 ## What went wrong
 
 - The finding flickered. A node that has just woken has heard no sibling lately, and so cannot compare itself. A caller that asked at that moment would have come back. The node now keeps its word for 5 s.
@@ -38,6 +48,6 @@ The generator's sender does the same, and each operator's sender finds the node 
 ## What it costs, and what is left
 
 - The other two nodes take half as much again. If that makes them stall alike, the first takes its word back.
-- The first two or three stalls cost as much as before, and so may each caller's first call at that node. In the runs above, some call waited over 130 ms in each of the first 9 and in 5 of the first 7 seconds, and none did later.
+- The first two or three stalls cost as much as before, and so may each caller's first call at that node. In the small runs no call waited over 130 ms after the ninth second. At the peak, some call still waited about 300 ms in one second of five late in the minute. We take those for rare callers' first calls, and did not trace them. With the first two seconds, they are why `slow-leader` misses 120 ms in a run of 25 s.
 - A caller that sends to each node in turn, as `--client plain` does, gains nothing.
 - Only a node on Linux says it, as with its load.

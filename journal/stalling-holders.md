@@ -12,11 +12,11 @@ The simulation ran a book of three, with a write every 10 ms at a follower and a
 |---|---|---|---|---|
 | A follower's, of 50 to 500 ms, half of the time | 0.66%, then 0.43% | 6, then 6 | 5.5, then 3.5 | 98%, then 98% |
 | The leader's, the same | 1.18%, then 0.89% | 70, then 23 | 8, then 3.5 | 97%, then 98% |
-| A follower's, of 30 to 100 ms, a fifth of the time | 7.0%, then 0.69% | 86, then 38 | 1, then 1 | **0%, then 90%** |
-| The leader's, the same | 6.8%, then 0.67% | 85, then 38 | 0, then 2 | **0%, then 90%** |
+| A follower's, of 30 to 100 ms, a fifth of the time | 7.0%, then 0.46% | 86, then 25 | 1, then 1 | **0%, then 92%** |
+| The leader's, the same | 6.8%, then 0.45% | 85, then 20 | 0, then 2 | **0%, then 93%** |
 | A follower's, of 50 to 500 ms, every 1 to 5 s | 1.28%, then 1.10% | 72, then 57 | 13, then 11 | 69%, then 72% |
 | All three together, half of the time | 1.6%, then 1.75% | 227, then 271 | **18.5, then 0** | 6%, then 0% |
-| All three, each by itself, half of the time | 52%, then 49% | 683, then 689 | 104, then 70 | 98%, then 92% |
+| All three, each by itself, half of the time | 52%, then 52% | 683, then 765 | 104, then 75 | 98%, then 95% |
 | All three, each for 30 to 200 ms every 2 to 20 s | 1.47%, then 1.57% | 83, then 90 | 12, then 13 | 1%, then 2% |
 
 "Then" is with the changes below. Only writes that were sent while their node ran are counted.
@@ -31,7 +31,7 @@ The simulation ran a book of three, with a write every 10 ms at a follower and a
 | Change | Its gain alone |
 |---|---|
 | A node that [keeps stalling](stalling-seats.md) far more than the leader is dropped at its first lag over 20 ms, and starts at the longest time out | The first five rows. With stalls of 5 to 50 ms for 60% of the time, at 900 plans a second, a write's p99 went from 50 ms to 9.3, and a round's from 47 to 7.3 |
-| After its own pause, the leader gives a lagging seat its time afresh, once for each entry | The sixth and seventh rows |
+| After its own pause, the leader gives a lagging seat its time afresh, once for each entry | The changes of holders in the sixth and seventh rows. Their waits grew a little |
 | Such a node gives its seat to a steady spare node, if it has one, by the move of a clean stop | The book has three holders again, and the spare's rounds no longer go through the stalling node |
 
 ## What two holders cost
@@ -40,6 +40,8 @@ The three rules that make holders safe are unchanged, and the model already lets
 
 That now also lasts while a node has short stalls. It ends at most 8 s after the node's last lag, as before. Nodes that stall alike are treated as they were.
 
+Every simulation of a book passed with its long seeds, and so did 250 new schedules in which one node keeps stalling beside the other faults.
+
 A book knows no zones. So with over three nodes, a seat that moves may join another in its zone, as it may after any restart.
 
 ## What lost
@@ -47,7 +49,7 @@ A book knows no zones. So with over three nodes, a seat that moves may join anot
 | Option | Result | Why not |
 |---|---|---|
 | Stay out for up to 60 s, and remember lags for 2 minutes | The same waits in every row, and 4% with two holders in the last | A longer risk for no gain |
-| [Drop any node after 40 ms](stalling-holders-40ms.patch) | The last row's p99 went from 90 to 53, and the fifth's from 57 to 6, with up to five changes more a minute | Machines that lose power 40 to 100 ms apart would leave two holders, of which one may never return |
+| [Drop any node after 40 ms](stalling-holders-40ms.patch) | The last row's p99 went from 90 to 53, and the fifth's from 57 to 6, with 17.5 changes a minute in the last row | Machines that lose power 40 to 100 ms apart would leave two holders, of which one may never return |
 
 ## The typical wait
 
