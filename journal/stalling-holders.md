@@ -69,3 +69,4 @@ So the typical round is already one trip, and waiting for the third holder adds 
 
 - **Stalls that move among the nodes** are the last two rows. The first lag costs up to 150 ms whoever has it, and only the 40 ms rule shortened that.
 - **A leader's stall that just starts an election.** In one of about 30 runs a stall of 153 ms left a follower alone in a later term. It needed a new id, and its writes waited up to 760 ms.
+- **A machine that is evenly slow has not been shown to be cured on real machines.** In two runs of these changes at scale 5, one lost 39% of its time to its host. It was dropped and named again about ten times in 30 s, and kept its callers. [The measure](stalling-seats.md) has since come to count the time that a host withholds.
