@@ -93,6 +93,17 @@ A first version [did so as soon as the seat kept stalling](stalling-seats-avoid-
 
 It also left a mirror that could reach no rival unavailable, although its seat served. A mirror that proves no round now goes back.
 
+## At the peak
+
+`airpact bench --round-trip 30ms` on 32 quiet cores, with new seeds. The later build also has the changes to [holders](stalling-holders.md) and [callers](away-from-a-stalling-node.md). On five cores, moving the seat alone took the p99 from 517 to 321, and all three took it to 165. A run marked * is void. No request failed, and no answer was wrong.
+
+| Clearance p99, ms | Before, 15 s | After, 25 s | After: the worst second's p99 of writes, from the fourth on |
+|---|---|---|---|
+| `slow-seat` | 518* | 233*; 144; 69 | 281*; 62; 70 |
+| `slow-leader` | 815* | 263*; 310*; 253 | 137*; 81*; 61 |
+
+The host withheld 130 to 164 s of processor time in the first run of each row. **The target of about 120 is missed in five runs of six.** In the runs that are not void, only the first two seconds have a p99 over 70, and they are 8% of such a run. No run of a minute was made.
+
 ## What stands in the way
 
 - **The first two seconds.** A rule that ignores one pause must sit through two or three stalls. A leader's first long stall also costs everyone an election, of about 0.3 s.
