@@ -33,11 +33,11 @@ Only an answer can take a request out of that queue. A 429 does so for as long a
 | Before | 9; 9.25; 6.25; 6.75 | 5,630; 6,993; 1,427; 1,997 | 67; 63; 83; 72 | 2,871 to 3,289 |
 | **Book up to 30 s ahead** | 1.5; 3.5 | 0; 148 | 111; 81 | 2,638; 2,634 |
 
-The last two runs measured a lower capacity, so their flood was about 15% smaller.
+The last two runs measured a lower capacity, so their flood was about 15% smaller. One more pair had the same flood of 6,000 a second, while the machine was slow and cleared only 1,535 and 1,243. Both recovered after 10.25 s, with 10,000 failures before and 6,739 after. So the gain in recovery is not shown at an equal load.
 
 [Quick refusals](quick-refusals.patch) meet the target of 2 s, and lost. The node then refused 16,000 requests a second, so bystanders and emergencies paid for the flooder's recovery. The flood's own requests waited for up to 110 s.
 
-The booking that was kept costs no more refusals, and ends a flood that is small enough for the node to see all of it. **Its price** is that a refused write of such a flood waits longer, up to 20 s in these runs, while the node has room. A write that states a basis is still told 1 s. So are reads, urgent requests, and an operator with under 50 refusals a second.
+The booking that was kept costs no more refusals, and fewer requests failed with it in each comparison. It can end only a flood that is small enough for the node to see all of it. **Its price** is that a refused write of such a flood waits longer, up to 20 s in these runs, while the node has room. A write that states a basis is still told 1 s. So are reads, urgent requests, and an operator with under 50 refusals a second.
 
 ## What stands in the way
 

@@ -31,6 +31,8 @@ With one steady sibling, a frozen node is left as soon as it was before.
 | With [the line's changes](after-a-power-cut.md) too | 0 | 831 | 250 |
 | As it stands, in a run of 20 s | 0 | 1,129 | 500 |
 
+With every request sent by the Go client itself (`--via-client 1 --scale 0.15 --duration 18s`), neither build failed one. The median wait during the stalls fell from 2,306 to 1,039 ms, and tries of writes with no outcome from 1,837 to 213. So the sender, which ties a call to its own handshake, makes the collapse deeper. The whole peak was not run.
+
 ## The price, and what is left
 
 - If every sibling has just stalled, a node that freezes for good is left after up to 2.2 s, and not 0.26. So is one whose only sibling has just come back from a freeze.
