@@ -108,5 +108,6 @@ The host withheld 130 to 164 s of processor time in the first run of each row. *
 
 - **The first two seconds.** A rule that ignores one pause must sit through two or three stalls. A leader's first long stall also costs everyone an election, of about 0.3 s.
 - **A node that every entry needs.** In a pool of two, no seat is offered. In a pool of three, a provider with one node has no heir. All then wait through each stall, since going on without that seat would give up certifying. Test: `TestKnownIssueAStallingNodeThatEveryEntryNeedsSlowsAll`.
+- **A seat that the spread holds back.** A tester found two cases on real processes. In a pool of three whose seats had just spread, the seat stayed for all 25 s, and everyone waited. A minute later it moved in 1.6 s. By reading, a rival fills no zone within a minute of its own last move. And while any zone is crowded, a seat elsewhere stays, even if its move would do no harm. Among five its mirrors then go round it: their p90 was 37 ms, against 21.
 - **A provider's only node** holds up its own callers, in a pool of any size.
 - A node counts as steady only once it has run for 10 s. At first that held only for what it told its peers, so on a starved host a restarted mirror went round its seat.
