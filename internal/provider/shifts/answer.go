@@ -180,6 +180,8 @@ func (t *try) describeKept(m *member) client.KeptFlight {
 		kept.Error.Code = client.FlagUndone
 	case v == recordLost:
 		kept.Error.Code = "record_lost"
+	case v == notPreviewed:
+		kept.Error.Code = "not_previewed"
 	case v.Outcome == index.WrongToken:
 		kept.Error = client.Problem{Code: "changed", Message: "the flight has been changed or activated since this shift chose it, and was left as it then was; read it"}
 	case len(v.Conflicts) > 0:

@@ -83,7 +83,9 @@ func (t *try) muster(ctx context.Context, set []chosen) (members, open []*member
 		} else if e == nil {
 			continue
 		}
-		if m.verdict = t.foregone(c, e, isUndone); m.verdict == nil {
+		if m.verdict = t.foregone(c, e, isUndone); m.verdict == nil && c.Unshown {
+			m.verdict = notPreviewed
+		} else if m.verdict == nil {
 			m.entry, open = e, append(open, m)
 		}
 	}

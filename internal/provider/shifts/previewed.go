@@ -17,6 +17,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
+var notPreviewed = &index.Verdict{Outcome: index.WrongState, Reason: "it was not checked as one that would move, so it was left as it is"}
+
 // previewed is one flight of a preview, which is a list of them after the digest of its request.
 type previewed struct {
 	ID    index.ID
@@ -60,7 +62,8 @@ func errForeignPreview() error {
 }
 
 // choosePreviewed returns the versions that the dry run saw. Those that have been replaced since are kept as changed.
-func (t *try) choosePreviewed(ctx context.Context) (set []chosen, _ error) {
+// It adds the rest of the flights that the request is now about, so that the answer says that they stay.
+func (t *try) choosePreviewed(ctx context.Context, now []chosen) (set []chosen, _ error) {
 	list, err := t.readPreview()
 	if err != nil {
 		return nil, err
@@ -84,6 +87,12 @@ func (t *try) choosePreviewed(ctx context.Context) (set []chosen, _ error) {
 		c := t.chosenAs(record.Operator, record.Flight, e)
 		c.Token, c.Firm, seen[p.ID] = p.Token, p.Firm, true
 		set = append(set, c)
+	}
+	for _, c := range now {
+		if !seen[c.ID] {
+			c.Firm, c.Unshown = true, true
+			set = append(set, c)
+		}
 	}
 	return set, nil
 }

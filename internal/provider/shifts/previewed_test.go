@@ -78,7 +78,7 @@ func TestAShiftDoesNoMoreThanItsPreviewShowed(t *testing.T) {
 			w.shift("colleague", shifts.Request{Flights: []string{nameOf(1)}, ByUS: 7 * minute})
 
 			done := w.shift("squall", r)
-			require.Equal(w, map[string]string{nameOf(0): "conflict:", nameOf(1): "changed:"}, reasons(done))
+			require.Equal(w, map[string]string{nameOf(0): "conflict:", nameOf(1): "changed:", "filed-since": "not_previewed:"}, reasons(done))
 			for name, delay := range map[string]int64{nameOf(0): 0, nameOf(1): 7 * minute, nameOf(2): 7 * minute, "filed-since": 0} {
 				require.Equal(w, delay, w.read(name).Entry.Delay, name)
 				require.False(w, w.read(name).Entry.State.Closed(), name)
@@ -86,6 +86,22 @@ func TestAShiftDoesNoMoreThanItsPreviewShowed(t *testing.T) {
 			require.Equal(w, repeated(done), w.shift("squall", r))
 		})
 	}
+}
+
+func TestAShiftListsTheFlightsThatItsPreviewKept(t *testing.T) {
+	inPool(t, func(w world) {
+		w.queue(3, 3)
+		w.file(other, "rival", w.slot(0, 1))
+		require.Zero(w, statusOf(w.b.Cancel(w.request(), acme, nameOf(1), "")))
+		_, r := w.preview(acme, shifts.Request{Flights: []string{nameOf(0), nameOf(1), nameOf(2), "mistyped"}, ByUS: minute})
+		require.Zero(w, statusOf(w.b.Cancel(w.request(), other, "rival", "")))
+
+		done := w.shift("squall", r)
+		require.Equal(w, map[string]string{nameOf(0): "not_previewed:", nameOf(1): "gone:", "mistyped": "not_found:"}, reasons(done))
+		require.Len(w, done.Done, 1)
+		require.Zero(w, w.read(nameOf(0)).Entry.Delay)
+		require.Equal(w, repeated(done), w.shift("squall", r))
+	})
 }
 
 func TestAPreviewServesOnlyItsOwnRequestAndOperator(t *testing.T) {

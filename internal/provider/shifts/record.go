@@ -36,6 +36,8 @@ type chosen struct {
 	WasClosed bool        `json:"was_closed,omitzero"`
 	// Firm says that it moves by exactly ByUS, or keeps its plan.
 	Firm bool `json:"firm,omitzero"`
+	// Unshown says that the shift's dry run kept it, or never saw it. It must not move.
+	Unshown bool `json:"unshown,omitzero"`
 	// Again says that a repeat chose it, after the first try's record was lost. It must not move.
 	Again bool `json:"again,omitempty"`
 }

@@ -77,13 +77,13 @@ func (t *try) covers(operator string) bool {
 // choose returns the flights that the request is about, in order. It also returns the reservations
 // that it has passed over, since the book has lost whose they are. It needs both logs to be fresh.
 func (t *try) choose(ctx context.Context) (set []chosen, unnamed []string, err error) {
-	switch {
-	case t.Request.Preview != "":
-		set, err = t.choosePreviewed(ctx)
-	case t.Flights == nil:
+	if t.Flights == nil {
 		set, unnamed, err = t.chooseAmongAll(ctx)
-	default:
+	} else {
 		set, err = t.chooseByID(ctx)
+	}
+	if err == nil && t.Request.Preview != "" {
+		set, err = t.choosePreviewed(ctx, set)
 	}
 	switch {
 	case err != nil:
