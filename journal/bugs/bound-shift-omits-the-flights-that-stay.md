@@ -10,4 +10,4 @@
 
 **Cost.** A bound shift looks its flights up twice. It gets 400 if over 5,000 now match.
 
-**Tests.** `TestAShiftListsTheFlightsThatItsPreviewKept` and `TestAShiftDoesNoMoreThanItsPreviewShowed` in `internal/provider/shifts`.
+**Tests.** `TestAShiftListsTheFlightsThatItsPreviewKept` and `TestAShiftDoesNoMoreThanItsPreviewShowed` in `internal/provider/shifts`. The second, and the console's `aStalePreviewDoesNoMore`, had demanded that a flight which was filed since be left out. Both now demand that it is listed.

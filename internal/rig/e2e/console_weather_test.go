@@ -107,7 +107,9 @@ func aStalePreviewDoesNoMore(d *desk) {
 	d.file(d.own, "filed-since", lineAlong(38.57, departure))
 	require.NoError(d.t, errOf(d.own.Shift(patient(d.t), "colleagues", client.ShiftRequest{Flights: []string{"shifted"}, ByS: 1200})))
 	d.pressIn("#shift-result", "Shift 3 flights")
-	require.Contains(d.t, d.sees("#shift-result", "1 flight moved as asked, and 2 did not"), "shifted: it has been shifted, changed or activated since your check")
+	result := d.sees("#shift-result", "1 flight moved as asked, and 3 did not")
+	require.Contains(d.t, result, "shifted: it has been shifted, changed or activated since your check")
+	require.Contains(d.t, result, "filed-since: it was not checked as one that would move")
 	for id, minutes := range map[string]float64{"overtaken": 0, "shifted": 20, "free": 20, "filed-since": 0} {
 		require.Equal(d.t, minutes, d.minutesLate(id), id)
 		require.Equal(d.t, client.StateAccepted, mustRead(d.t, d.own, id).State, id)
