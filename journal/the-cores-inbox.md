@@ -36,3 +36,5 @@ The last row is within the spread of runs, so only the first two are shown to be
 An event is now a closure on the heap. We ran two small pools at once on five cores, with `bench peak --providers 3 --nodes 2 --scale 0.06`. The first version took 1 to 5% more processor time in six pairs, where two copies of one build differed by 2%. Two pairs that ran one after the other, on a host whose speed varied, differed by 8 and 17%. The compiler had also moved a list of peers to the heap for each event, and a variable for each query. With the second of those mended, four pairs differed by -1 to 2%. The first was then mended too. Waits were alike throughout. The peak was not run at full size.
 
 `TestCommittedEntriesAreAppliedWhileTheCoreIsBusy` hangs if the step waits for the core.
+
+**Not settled.** `TestAtThreeTimesItsCapacity…` failed once in six runs with the inbox, and in none of five without, on five cores of a busy machine. In that run 391 plans got no answer in 2 s. It had measured a capacity of 2,506 a second, and the other five measured 984 to 1,495, so its flood was about twice theirs. That is the likely cause, and is not proved. Without the inbox the capacity was 559 to 2,179, with a median of 1,610 against 1,300. So a cost on one full core is not ruled out, and needs a quiet machine.
