@@ -28,6 +28,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [handovers-and-rushes](handovers-and-rushes.md) | Shortening failovers, restarts and rushes of connections | In force |
 | [catching-up](catching-up.md) | How a provider with empty disks catches up | In force |
 | [feed-patience](feed-patience.md) | A node that is behind waits longer for a slow source | In force |
+| [stalling-seats](stalling-seats.md) | How a node measures its stalls, and gives up the lead and its seat | In force |
 | [restart](restart.md) | Making a restart's replay quick | In force |
 | [far-flung-failover](far-flung-failover.md) | A quicker failover among distant providers | Lost |
 | [three-reverted-changes](three-reverted-changes.md) | Why three changes to replication were taken out | Record |
@@ -45,6 +46,7 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [departed-seats](departed-seats.md) | Recovering without a seat that was just removed | In force |
 | [witnesses](witnesses.md) | The first models of witnesses for outages | Superseded by [book-witness](book-witness.md) and [every-seat-answers](every-seat-answers.md) |
 | [book-witness](book-witness.md) | The pool witnesses which nodes hold each book | In force |
+| [stalling-holders](stalling-holders.md) | A book soon drops a node that keeps stalling, and what two holders cost | In force |
 | [seat-witness](seat-witness.md) | Notices let the pool recover without a seat | Superseded by [every-seat-answers](every-seat-answers.md) |
 | [book-notice](book-notice.md) | A book gives notice, and goes on without the pool | Lost |
 | [witness-review](witness-review.md) | Attempts to break the two witnesses | Record |
@@ -204,6 +206,11 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [counted-memory](counted-memory.md) | Every body and answer is counted | In force |
 | [bursts](bursts.md) | Why an overload fed itself | In force |
 | [overload-keeps-throughput](overload-keeps-throughput.md) | A slow pool still takes the load that it was carrying | In force |
+| [away-from-a-stalling-node](away-from-a-stalling-node.md) | A node says that it keeps stalling, and callers keep away | In force |
+| [when-every-node-stalls](when-every-node-stalls.md) | Why a starved host collapsed | In force |
+| [after-a-power-cut](after-a-power-cut.md) | The clients' backlog after a power cut | In force |
+| [a-plain-floods-backlog](a-plain-floods-backlog.md) | The backlog of a plain flood, and why its two targets exclude each other | In force |
+| [spreading-a-burst](spreading-a-burst.md) | Holding one operator's burst back did not free the machine | Lost |
 | [goodput](goodput.md) | Why a little too much load failed nearly everything | In force |
 | [sharing-the-log](sharing-the-log.md) | Each node holds writes back while the log has a backlog | In force |
 | [what-holds-a-contested-cell](what-holds-a-contested-cell.md) | Contested writes wait for the window, and lifting it only moves the wait | Record |
@@ -299,6 +306,9 @@ To learn the design, begin with [one-log](one-log.md), [fourth-vote](fourth-vote
 | [the-leaders-window](the-leaders-window.md) | The leader prepares what is on its way to the seats, so a round trip does not bound the log | In force |
 | [where-the-time-goes](where-the-time-goes.md) | Stages of a filing and machines' time, up to scale 10 and a nation | Record |
 | [five-minutes-at-scale-5](five-minutes-at-scale-5.md) | Where the time goes at scale 5, before and after the cures for slow machines and overload | Record |
+| [the-limit-of-one-machine](the-limit-of-one-machine.md) | Fifteen nodes fill one machine in a hold or a contested cell, and five meet both targets | Record |
+| [the-cores-inbox](the-cores-inbox.md) | Whoever finds the core busy leaves its event there | In force |
+| [stream-buffers](stream-buffers.md) | Streams borrow their buffers by size | In force |
 | [first-version](first-version.md) | The first whole version, which later ones are measured against | Record |
 | [earlier-figures](earlier-figures.md) | The figures of v0.3.0 | Record |
 | [figures-of-v0.4.0](figures-of-v0.4.0.md) | The figures of v0.4.0 | Record |

@@ -56,7 +56,7 @@ A change at a mirror needs the client's trip (3.3), the credential's round (3.3)
 
 ### Why the last were last
 
-**With no slow machine, the book is most of what is over the limit:** about 7 ms of a typical filing, and 45 of the slowest hundredth. A credential's round waits until any write that is under way has been committed, and a write waits for all three holders. At 1,500 plans a second for each provider, one nearly always is. So every write pays for about three trips among siblings, where it needs one, and for the slowest of three machines.
+**With no slow machine, the book is most of what is over the limit:** about 7 ms of a typical filing, and 45 of the slowest hundredth. A credential's round waits until any write that is under way has been committed, and a write waits for all three holders. At 1,500 plans a second for each provider, one nearly always is. My guess from that was that every write pays for about three trips among siblings. [A simulation](stalling-holders.md) then found a round to be one trip, and that committing on a majority would save only 1.3 ms. So the tail is the slowest of three machines, and the rest of the typical wait is not explained.
 
 **With one, that machine sets the tail.** In the second run one machine lost 62% of its time, in stalls of 5 to 50 ms. No write waited 100 ms for it, so it stayed a holder. Its own slowest filings took 2.6 s, and its siblings' 0.3 and 0.5 s.
 
