@@ -139,3 +139,5 @@ CI refused b2356c98 for two fault runs, which failed 50 s and 140 s into the rou
 In those first minutes the round linked some hundred test programs, built the installed program from an empty cache, and started ten pools, beside about a hundred busy threads of the idle class. We had trusted that class to starve nobody. It only orders threads within the guest, and does nothing about the host's time, fresh pages or the disk. Which of those held the process up is not known, since that machine is gone.
 
 The limit, seeds and loads are unchanged. The fault runs now have a round to themselves, as their page asks of anybody who runs them, and the simulation starts after it. To keep that round short, three of the scripted runs go at once, where they took 14 minutes in a row.
+
+The first run in that order took 36 minutes, with [the cheaper simulation](simulation-cost.md) and a partly warm cache. The fault runs ended at 10 minutes, the last job with real pools at 24, and the simulation at 35. We did not take the detector off the replication core in the simulation's race run. That would save about two minutes, and narrow a check.

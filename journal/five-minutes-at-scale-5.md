@@ -63,3 +63,89 @@ A change at a mirror needs the client's trip (3.3), the credential's round (3.3)
 Holders changed 0 to 4 times in a run, and not 30 times a minute, so churn was not the cause here. Tuning the nodes' machines took away most of what they lost to their hosts, and gained nothing at the median.
 
 The profile of all nodes is flat: system calls 15%, preparing entries 12%, applying them 9%, queries 8%, allocation 5%, event streams 5% and the collector's workers 4%.
+
+## Five minutes, before and after
+
+Both runs had [the checker that judges from disk](judging-long-runs.md). Each was of 36 million requests, none failed, and no answer was wrong. "Before" has the nodes of b2356c98, and "after" is 3f7d39a1. **They had different machines, and the later ones were far slower, so the columns do not compare the builds.** The next section does.
+
+| | Before | After |
+|---|---|---|
+| The latest generator's p99; over 2 is void | 14.4 | 4.6 |
+| **Clearance: typical; p99.** The targets are 60 and 105 | 69; 128 | 71; 217 |
+| Query: typical; p99 | 48; 94 | 48; 133 |
+| **Stages: typical; slowest 1%** | | |
+| Admission | 0; 2 | 0; 24 |
+| The book | 8; 54 | 12; 138 |
+| To the leader and back | 32; 44 | 34; 58 |
+| Until enough seats have saved it | 20; 22 | 19; 23 |
+| Applying | 1; 7 | 2; 22 |
+| Computing | 1; 2 | 1; 5 |
+| **A node's slowest 1%: at half of the nodes; at 90%; at the last** | 121; 166; 170 | 213; 392; 510 |
+| **Machines: computing; in the kernel; idle for the disk; lost to the host; otherwise idle, %** | 28; 20; 4; 8; 41 | 28; 20; 4; 13; 36 |
+| What the three slowest lost to their hosts, % | 14, 12, 12 | 59, 32, 23 |
+| Changes of holders; of seats | 14; 0 | 194; 4 |
+| Cores of a mean node; the largest node, MB | 2.7; 2,456 | 2.7; 2,552 |
+| Judging, s; the most that a generator held, GB | 455; 22 | 289; 20 |
+
+In the later run the last six nodes were those of the two providers with the slow machines. One of those had two slow machines of three, so its book had no steady majority to turn to. The slowest machine was left by most callers, and took 1.6 cores where its siblings took 3.2.
+
+## Beside the last release, on machines that are really slow
+
+Those later machines then ran both releases in turn, each with its own generator, for 30 s and on the same seeds. Nothing was injected: in every run some machine lost 51 to 64% of its time to its host, and the mean one 15 to 23%. All runs are void, and no answer was wrong.
+
+| | 34ed3f93 | 3f7d39a1 |
+|---|---|---|
+| Requests that failed, of 3.6 million | 137,030; 137,230; 6,490 | 0; 0; 0 |
+| Clearance: typical | 88; 99; 109 | 79; 76; 82 |
+| Clearance: p99 | 4,446; 3,299; 909 | 600; 173; 429 |
+| Query: p99 | Failed; failed; 6,183 | 307; 118; 320 |
+| What the mean machine lost, % | 15; 20; 23 | 19; 16; 18 |
+| Judging, s | 82; 85; 87 | 42; 40; 35 |
+
+So such machines no longer fail requests, and the tail is still 1.6 to 5.7 times its target. These runs have all the cures together. Each one's own page has what it gained alone.
+
+## One node that stalls
+
+It runs for half of the time, in stalls of 50 to 500 ms, from the first second. The target is twice a calm run's p99. At the peak, on 32 quiet cores, the runs lasted 45 s. None was void, and no request failed.
+
+| Clearance p99 | 34ed3f93's nodes, in turn | 3f7d39a1 |
+|---|---|---|
+| No stall | 75.6 (void); 58.7; 58.2 | 59.2; 61.6; 60.2 |
+| The leader | 538; 461; 482 | 272; 104; 100 |
+| A seat | Not run; 447 and 458 earlier | 61; 93; 66 |
+
+The 272 is of corridors, of which a run has about 240, so three slow ones set it. Both builds had the new generator for the stalls.
+
+At scale 5 there was one run of 30 s for each, of 6f4145d4, which did not yet count time that a host withholds. The p99 was 205 with the leader stalling and 379 with a seat, against about 130 when calm. In both, another machine happened to lose 39% of its time. The seat's run also had three bad seconds, of up to 3.5 s, whose cause was not found.
+
+## Overloads
+
+These took turns on 32 quiet cores, with new seeds. "Before" is f6b21aa0, which lacks only the cures for overload, [the inbox](the-cores-inbox.md) and [the streams' buffers](stream-buffers.md) of those on this page. The runs of `withheld` and `power-cut` are void. No answer was wrong.
+
+| | Before | 3f7d39a1 |
+|---|---|---|
+| `withheld:24`: requests that failed | 85,417; 42,416; 43,760 | 10,382; 14,460; 8,840 |
+| Its median wait during the stalls | 9,890; 8,296; 8,365 | 2,303; 2,940; 2,559 |
+| Usual again after, s | 7.75; 5.5; 5.25 | 2; 1.75; 1.5 |
+| `power-cut:24`: start to ready, s | 8.0; 8.3; 8.5 | 6.7; 6.7; 5.3 |
+| Usual again after, s; the target is 10 | 13; 12.75; 13 | 11.75; 11.75; 9.25 |
+| Requests that failed | 110,536; 104,372; 108,538 | 114,828; 114,036; 71,336 |
+| `plain-5:16`: goodput, %; the target is 90 | 77; 83; 84 | 87; 74; 84 |
+| Emergencies' p99 | 304; 226; 179 | 207; 251; 185 |
+| The flooder's waits were usual by the run's end | Never | Never |
+
+## What stands in the way
+
+| Target | What stands in the way | The measurement |
+|---|---|---|
+| A typical filing of 60 ms at scale 5 | The network between these machines | Its own limit is 58 to 62, above |
+| A p99 of 105 | A write to the book waits for the slowest of three machines, and a credential's round for that write | The book is 42 to 51% of the slowest hundredth's wait |
+| A stalling leader | It takes two or three stalls to tell from one pause | [Only the first two seconds are slow](stalling-seats.md) |
+| A starved host, with no failure | At the whole peak, the pool probably has less time than the load needs. That is not shown | Failures fell to a fifth, and to none [on a small pool](when-every-node-stalls.md) |
+| A power cut | Fifteen nodes replay their logs at once, and the backlog grows meanwhile | 5 to 7 s pass [before they are ready](after-a-power-cut.md) |
+| `plain-5` | Quick refusals and goodput need the same processors | [With them, goodput was 28%](a-plain-floods-backlog.md) |
+| `storm`, `contested` | Fifteen nodes fill one machine | [Five meet both targets](the-limit-of-one-machine.md) |
+
+A power cut at scale 5, scale 10 and a nation were not run, and nothing was built for the last two. [Their earlier figures](where-the-time-goes.md) stand.
+
+The next design for the book is a credential's round that does not wait for writes which touch no credential. It was not built, since callers also rely on that round for a fresh book, and each would need an audit.
