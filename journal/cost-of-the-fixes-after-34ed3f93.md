@@ -35,6 +35,8 @@ No difference shows beyond the spread. In the later build's third run, the machi
 
 ## Scripts of earlier bugs that need another set-up
 
+At 3f7d39a1, 377 of the 383 scripts of earlier bugs passed. Five of the rest are in the last two rows below. `history-certifies-undone-flight` failed in its set-up beside 13 other scripts, since a seat had moved, and then passed three times. Why the seat moved was not traced.
+
 | Script | Why | Its fitted copy |
 |---|---|---|
 | `detour-moves-a-leg-that-sprays-or-films`, `exit-drops-the-routes-margins`, `second-exit-crosses-the-missions-fence` | Their ArduCopter missions set a speed only before the first waypoint, and now get 400 | Adds `speed_m_s`, and passes |
