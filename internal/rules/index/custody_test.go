@@ -46,6 +46,8 @@ func (p pool) custodianAfterHandoffs(id ID) string {
 
 func TestABentCorridorStaysOutOfTheRegionThatItGoesRound(t *testing.T) {
 	p := withPolygons(t, map[int][]geo.Volume{1: {rectangle(farCity, 0, 20_000, 20_000, 0, 1)}})
+	straight := p.fly("a", flight("straight", rectangle(farCity-900, 0, 100, 5000, 0, hour)))
+	require.Equal(t, "a", p.custodianAfterHandoffs(straight.ID))
 	bent := geo.Volume{CeilingM: 100, Start: t0, End: t0 + hour, Polygon: []geo.LngLat{
 		at(farCity-600, 5000), at(farCity-600, -600), at(farCity+5000, -600), at(farCity+5000, -500), at(farCity-500, -500), at(farCity-500, 5000),
 	}}
@@ -70,6 +72,7 @@ func TestAStrayThatHasNotReportedKeepsItsCustodian(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", disc(stripM-3000, 5000, 300, 0, 20*second), disc(stripM+3000, 5000, 300, 20*second, hour)))
 	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming, Plan: plan(disc(stripM-3000, 5000, 400, 0, 10*minute))})
+	require.Equal(t, "a", p.custodianAfterHandoffs(f.ID))
 	p.tick(30 * second)
 	require.Equal(t, "a", p.custodianAfterHandoffs(f.ID))
 }
